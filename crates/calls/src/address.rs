@@ -10,6 +10,7 @@
 //! | --- | --- |
 //! | Object | `object <namespace> <id>`, and then ` <name as JSON>` if the id came from one |
 //! | Service binding | `service <binding name>` |
+//! | Script in a dispatch namespace | `script <JSON: the binding's name, the script's, and the text of any props>` |
 //! | One of the function's own entrypoints, being passed on | `entrypoint <name>` |
 //! | A stub that was received | `passed <what the node sealed>` |
 //! | None: the call only ends its lane | `nowhere` |
@@ -60,6 +61,7 @@ impl Address {
 pub enum Target {
     Object { key: ObjectKey, name: Option<String> },
     Service { binding: String },
+    Script { binding: String, name: String, props: Option<String> },
     Entrypoint { name: String },
     Passed { sealed: String },
     Nowhere,
@@ -127,6 +129,10 @@ impl FromStr for Target {
         match text.split_once(' ').unwrap_or((text, "")) {
             ("object", rest) => object(rest).ok_or(INVALID),
             ("service", binding) => Ok(Self::Service { binding: binding.to_owned() }),
+            ("script", rest) => {
+                let (binding, name, props) = serde_json::from_str(rest).map_err(|_| INVALID)?;
+                Ok(Self::Script { binding, name, props })
+            }
             ("entrypoint", name) => Ok(Self::Entrypoint { name: name.to_owned() }),
             ("passed", sealed) => Ok(Self::Passed { sealed: sealed.to_owned() }),
             ("nowhere", _) => Ok(Self::Nowhere),

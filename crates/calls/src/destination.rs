@@ -5,6 +5,7 @@ use aws_lc_rs::{hmac, rand::SystemRandom};
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD as BASE64};
 use leasehold_model::{
     ObjectKey, TenantId, VersionId,
+    dispatch::{self, Dispatcher},
     version::{Binding, Version},
 };
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,16 @@ impl DestinationSigner {
                     function: function.clone(),
                     entrypoint: entrypoint.clone(),
                     props: props.clone().map(Props::Json),
+                    binding: Some((version.id, position)),
+                }))
+            }
+            Target::Script { binding, name, props } => {
+                let position = version.bindings.keys().position(|it| *it == binding).ok_or(INVALID)?;
+                let Dispatcher { namespace } = Dispatcher::of(&version.bindings[&binding]).ok_or(INVALID)?;
+                Ok(Destination::Service(Service {
+                    function: dispatch::function_name(&namespace, &name),
+                    entrypoint: None,
+                    props: props.map(Props::Json),
                     binding: Some((version.id, position)),
                 }))
             }

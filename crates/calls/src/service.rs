@@ -6,11 +6,18 @@ use axum::{body::Body, response::IntoResponse};
 use foldhash::HashMap;
 use http::{HeaderMap, StatusCode};
 use leasehold_assets::Routed;
-use leasehold_model::{TenantId, catalog::Tenant, version::Version};
+use leasehold_model::{
+    TenantId,
+    catalog::Tenant,
+    dispatch,
+    version::{Binding, Version},
+};
 use leasehold_runtime::{
-    Hop, Request, Requester, Response, RunError, choose_version, config::channel_service,
+    Hop, Request, Requester, Response, RunError, choose_version,
+    config::{CF_HEADER, channel_service},
 };
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 
 use crate::{
     CallsNode, awaited,
@@ -81,6 +88,11 @@ pub async fn call(
     let through_assets =
         if is_routed && !is_for_code(node, &target, &first.frames).await { binding } else { None };
     let channel = through_assets.map(|(version, position)| (version, channel_service(&position.to_string())));
+    // A dispatched script gets no `request.cf`. Its namespace has one channel for all, where that names the script.
+    let cf = match dispatch::namespace_of(&function) {
+        Some(_) => channel.as_ref().map(|_| json!({ "script": dispatch::script_of(&function) }).to_string()),
+        None => cf,
+    };
     let (version, depth, recipient) = match &channel {
         Some((version, channel)) => (*version, 0, Recipient::Service(channel)),
         None => {
@@ -111,6 +123,16 @@ pub async fn call(
 async fn is_for_code(node: &CallsNode, target: &Version, frames: &[u8]) -> bool {
     let Some(head) = request_head(frames) else { return false };
     matches!(node.assets.route(target, head.map(|()| Body::empty())).await, Routed::Function(_))
+}
+
+/// The function that a request on a binding's channel is for, if [`call`] sent it there.
+pub fn callee_of(binding: &Binding, request: &mut Request) -> Option<String> {
+    if let Binding::Service { function, .. } = binding {
+        return Some(function.clone());
+    }
+    let dispatch::Dispatcher { namespace } = dispatch::Dispatcher::of(binding)?;
+    let cf: Value = serde_json::from_slice(request.headers_mut().remove(CF_HEADER)?.as_bytes()).ok()?;
+    Some(dispatch::function_name(&namespace, cf["script"].as_str()?))
 }
 
 pub async fn fetch_with_assets(
@@ -161,8 +183,13 @@ async fn target(
             ..2 => function.primary_version(),
             _ => choose_version(function, &headers().unwrap_or_default()),
         });
-    let (tenant, version) = (catalog.tenant(requester.tenant).cloned().zip(version))
-        .ok_or_else(|| Failure::failed(format!("The Worker \"{name}\" is not deployed.")))?;
+    let (tenant, version) =
+        (catalog.tenant(requester.tenant).cloned().zip(version)).ok_or_else(
+            || match dispatch::namespace_of(name) {
+                Some(_) => Failure::failed("Worker not found."),
+                None => Failure::failed(format!("The Worker \"{name}\" is not deployed.")),
+            },
+        )?;
     let version = node.runtimes.versions().get(version).await;
     Ok((tenant, version.map_err(unavailable)?))
 }

@@ -20,6 +20,7 @@ use crate::{name::FileName, program::Context};
 #[derive(Default)]
 pub struct Listeners {
     has_entrypoints: bool,
+    has_loaded_code: bool,
     /// The instances that may tell at any time, each with the latest connection that can be its own.
     /// That tells it from a later instance at the same address.
     hidden_sources: HashMap<Context, u64>,
@@ -28,6 +29,15 @@ pub struct Listeners {
 impl Listeners {
     pub fn add_entrypoints(&mut self) {
         self.has_entrypoints = true;
+    }
+
+    pub fn add_loaded_code(&mut self) {
+        (self.has_entrypoints, self.has_loaded_code) = (true, true);
+    }
+
+    /// Whether this may be a facet with no glue, which can tell a stream, or reset itself, without a word.
+    pub fn is_unwatched(&self, database: &FileName) -> bool {
+        self.has_loaded_code && *database != database.root()
     }
 
     /// A facet's streams have its parent. An object's have its facets, but they don't outlive its reset.

@@ -3,6 +3,8 @@
 //! JavaScript can make no call of its own. But V8 calls `mprotect` on a resizable buffer each time that it grows,
 //! so the glue leaves a message at the start of one, and grows it by a byte.
 
+use std::sync::OnceLock;
+
 use crate::wire::NOTICE_BYTES;
 
 /// A whole number of pages on any machine.
@@ -26,6 +28,8 @@ pub enum Message {
     Received,
     /// Asks for what the node has posted since it last asked, and how many bytes that is.
     AnyNotices,
+    /// Isolates with no glue may run from now on, as entrypoints and as facets.
+    LoadedCode,
 }
 
 #[repr(C)]
@@ -58,9 +62,17 @@ impl Mailbox {
             5 => Some(Message::Resetting),
             6 => Some(Message::AbortingFacets),
             7 => Some(Message::Received),
-            8 => Some(Message::AnyNotices),
+            8 => self.is_first_to_ask().then_some(Message::AnyNotices),
+            9 => Some(Message::LoadedCode),
             _ => None,
         }
+    }
+
+    /// Notices name the function's objects, so code that it has loaded must not get them. The glue asks before that can run.
+    fn is_first_to_ask(&self) -> bool {
+        static FIRST: OnceLock<usize> = OnceLock::new();
+        let address = std::ptr::from_ref(self).addr();
+        *FIRST.get_or_init(|| address) == address
     }
 
     pub fn answer(&mut self, reply: u32) {

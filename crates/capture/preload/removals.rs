@@ -104,6 +104,11 @@ impl Removals {
         self.authors.retain(|author, since| {
             self.objects.contains(&author.root())
                 && transactions.writing(author).is_some_and(|kind| {
+                    // Elsewhere the glue refuses this, in `staging.js`.
+                    let is_inside = kind == Kind::Explicit && since.is_none();
+                    if is_idle && is_inside && transactions.listeners.is_unwatched(author) {
+                        sys::exit("a transaction went on to use a facet that it had removed", LOST_TURN);
+                    }
                     let is_overdue = since.is_some_and(|since| since.elapsed() >= LONGEST_PASSED_OVER);
                     kind == Kind::Turn || !is_idle && !is_overdue
                 })

@@ -103,9 +103,17 @@ impl Transactions {
     pub fn begin(&mut self, database: FileName, inode: u64, kind: Kind) {
         self.last_number = self.last_number % u32::MAX + 1;
         let (number, context) = (self.last_number, Context::running());
-        let has_told = self.listeners.has_hidden_source(context, inode);
-        let open =
-            Open { number, context, has_told, is_spoilt: false, kind, stage: Stage::Writing, polled: None };
+        let is_unwatched = self.listeners.is_unwatched(&database);
+        let has_told = is_unwatched || self.listeners.has_hidden_source(context, inode);
+        let open = Open {
+            number,
+            context,
+            has_told,
+            is_spoilt: is_unwatched,
+            kind,
+            stage: Stage::Writing,
+            polled: None,
+        };
         self.open.insert(database, open);
     }
 

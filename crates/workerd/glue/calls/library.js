@@ -7,6 +7,7 @@ const LABEL = new TextEncoder().encode("leasehold's mail");
 
 export const [CHUNK, HIDDEN_SOURCE, ENTRYPOINT, WHICH_TRANSACTION, RESETTING, ABORTING_FACETS, RECEIVED] = [1, 2, 3, 4, 5, 6, 7];
 const ANY_NOTICES = 8;
+export const LOADED_CODE = 9;
 
 const Bytes = Uint8Array;
 const decode = TextDecoder.prototype.decode.bind(new TextDecoder());
@@ -35,7 +36,7 @@ export function say(message) {
   return words[1];
 }
 
-/** What the node has posted since the last call. It gives null if user code has taken any, with a mailbox of its own. */
+/** What the node has posted since the last call. It gives null if any were missed. */
 export function takeNotices() {
   // The node posts nothing until the library listens.
   if (!isHeard(ANY_NOTICES)) return "";

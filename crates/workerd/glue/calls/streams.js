@@ -5,7 +5,7 @@
 // stream counts, whoever reads it.
 
 import { mayBeIterated } from "leasehold:bodies";
-import { ABORTING_FACETS, CHUNK, ENTRYPOINT, HIDDEN_SOURCE, RESETTING, say } from "leasehold:library";
+import { ABORTING_FACETS, CHUNK, ENTRYPOINT, HIDDEN_SOURCE, LOADED_CODE, RESETTING, say } from "leasehold:library";
 import { apply, construct, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, ownKeys, sealed, uncurry } from "leasehold:primordials";
 
 /** The methods by which JavaScript decides what a stream's reader gets. */
@@ -31,6 +31,7 @@ const gatedWriters = sealed(new WeakSet());
 let hasObjects = false;
 let hasListeners = false;
 let hasFacets = false;
+let loadsCode = false;
 
 const NativePromise = Promise;
 const whenSettled = uncurry(Promise.prototype.then);
@@ -122,6 +123,11 @@ function watchHiddenSources() {
   watchConstructor("Request", (args) => mayBeIterated(args[1]?.body) && note());
 }
 
+/** A loaded Worker may read an object's stream, or run as a facet whose own streams nothing watches. */
+export function expectLoadedCode() {
+  loadsCode = true;
+}
+
 /**
  * Until some object has taken an entrypoint from `ctx.exports`, none has a stream to one.
  * @param {DurableObjectState} anyContext
@@ -129,6 +135,8 @@ function watchHiddenSources() {
 export function watchEntrypoints({ exports }) {
   if (hasObjects) return;
   hasObjects = true;
+  hasListeners ||= loadsCode;
+  if (loadsCode) say(LOADED_CODE);
   for (const [name, value] of Object.entries(exports)) {
     if (!("fetch" in value)) continue;
     const field = /** @type {PropertyDescriptor} */ (getOwnPropertyDescriptor(exports, name));
