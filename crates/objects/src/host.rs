@@ -112,7 +112,14 @@ impl Host {
         });
         let settings =
             hosts.settings(host.folder.path(), descriptors, Arc::new(ProcessGate(Arc::downgrade(&host))));
-        tokio::spawn(host.clone().run(start, tenant, settings, doorbell, counts, hosts.start_failed.clone()));
+        leasehold_tasks::spawn_own(host.clone().run(
+            start,
+            tenant,
+            settings,
+            doorbell,
+            counts,
+            hosts.start_failed.clone(),
+        ));
         Ok(host)
     }
 
@@ -140,7 +147,7 @@ impl Host {
                     () = self.pump(&doorbell) => {}
                     () = self.confirm_removals() => {}
                     failure = orders => self.fail(&format!("an order failed: {failure}")),
-                    () = self.run_until_retired(&process) => {}
+                    () = self.run_until_retired() => {}
                     () = self.runner.killed() => {}
                     () = self.deposed_with_objects() => {}
                     exit = process.exited() => self.fail(&exit.to_string()),
@@ -230,11 +237,8 @@ impl Host {
     }
 
     /// Carries out its [`Retirement`], and returns when it is to end.
-    async fn run_until_retired(&self, process: &Process) {
-        tokio::select! {
-            () = self.runner.winding_down() => {}
-            () = process.superseded() => self.runner.retire(),
-        }
+    async fn run_until_retired(&self) {
+        self.runner.winding_down().await;
         let mut retirement = Retirement::new(Instant::now());
         loop {
             let remaining = Remaining {

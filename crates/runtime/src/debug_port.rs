@@ -19,8 +19,8 @@ impl DebugPort {
         self.0.buffers.clone()
     }
 
-    pub fn is_traced(&self) -> bool {
-        self.0.is_traced
+    pub fn has_spans(&self) -> bool {
+        self.0.traced_share.is_some()
     }
 
     /// A call that is answered but not yet ended looks like pending work, so `end` is awaited before each look for that.

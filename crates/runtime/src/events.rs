@@ -25,7 +25,7 @@ const EXIT_TIME: Duration = Duration::from_secs(5);
 const DISPATCH_CPU: Duration = Duration::from_millis(250);
 /// For this long a run counts as using all the heap that it may, since many begin in the same second.
 const GROWING_TIME: Duration = Duration::from_secs(1);
-/// A tail worker reports an event only after it has ended.
+/// A tail worker reports an event only after it has ended, and so do its spans.
 const TRACE_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -145,7 +145,7 @@ impl Runtimes {
         };
         // workerd has waited for the handler's own work, but not for that of the entrypoints that it called.
         afterwork.finished(process.life()).await;
-        if role.is_traced() {
+        if role.is_traced() || process.life().traced_share.is_some() {
             tokio::time::sleep(TRACE_TIME).await;
         }
         match outcome.map_err(RunError::failed)? {

@@ -57,7 +57,7 @@ pub use meter::{Meter, ProcessUse};
 pub use nesting::Hop;
 pub use options::Options;
 pub use orders::{Answer, ListedSocket, Look, Order, SocketList, Stopped};
-pub use output::{Collector, Point, Report};
+pub use output::{Cause, Collector, Event, Point, Report};
 pub use pool::{Booking, Claim, HostStart, Mark, Purpose, Runner, Seat};
 pub use process::{ObjectHost, Process};
 pub use relay::CfBlob;

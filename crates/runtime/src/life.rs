@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use leasehold_model::{catalog::Tenant, version::Version};
+use leasehold_model::{Tally, catalog::Tenant, version::Version};
 use leasehold_sandbox::{Child, Manner};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
@@ -137,9 +137,7 @@ pub(crate) struct Life {
     pub alarm_signs: AtomicU64,
     /// As of its last answer to an order. Unlike `alarm_signs`, it counts alarms that threw.
     pub alarms_ended: AtomicU32,
-    pub is_traced: bool,
-    /// Asks whoever runs the process's objects to move them to a new one.
-    pub superseded: CancellationToken,
+    pub traced_share: Option<f64>,
     /// Once set, the process gets no more stateless requests.
     pub has_stalled: AtomicBool,
     pub memory_bytes: AtomicU64,
@@ -174,7 +172,7 @@ impl Life {
         child: Child,
         exited: CancellationToken,
     ) -> Self {
-        let Plan { role, tenant: Tenant { name, .. }, traced, .. } = *plan;
+        let Plan { role, tenant: Tenant { name, .. }, .. } = *plan;
         let limits = limits(plan.tenant, &version, role);
         let labels = [("tenant", name.clone()), ("function", version.function_name.clone())];
         Self {
@@ -202,8 +200,7 @@ impl Life {
             end_answered_calls: Mutex::default(),
             alarm_signs: 0.into(),
             alarms_ended: 0.into(),
-            is_traced: traced,
-            superseded: CancellationToken::new(),
+            traced_share: plan.traced_share,
             idle_ticks: 0.into(),
             has_stalled: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
@@ -222,8 +219,9 @@ impl Life {
     }
 
     /// Whether it would have the same limits if it were started now.
-    pub fn has_limits_of(&self, tenant: &Tenant) -> bool {
+    pub fn has_settings_of(&self, tenant: &Tenant, reports: &crate::output::Reports) -> bool {
         self.limits == limits(tenant, &self.version, self.role)
+            && self.traced_share == reports.traced_share(&self.version, self.role)
     }
 
     pub fn kill(&self, why: Exit) {
@@ -266,6 +264,7 @@ impl Life {
         let mut watch = self.watch.lock();
         let cpu = self.child.cpu_time();
         let used = cpu.saturating_sub(std::mem::replace(&mut watch.cpu, cpu));
+        Tally::of(self.version.tenant).add_cpu(used);
         let load = used.div_duration_f32(TICK);
         if load > IDLE_LOAD {
             self.charge(fairness, used);

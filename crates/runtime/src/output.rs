@@ -2,6 +2,7 @@
 //! All of it is tenant input.
 
 mod exceptions;
+mod marks;
 mod reports;
 mod verdicts;
 
@@ -14,8 +15,11 @@ use tokio::{
     net::unix::pipe::Receiver,
 };
 
-pub use self::reports::{Collector, Point, Report};
 pub(crate) use self::{exceptions::Exceptions, reports::Reports, verdicts::Verdicts};
+pub use self::{
+    marks::{Cause, Event},
+    reports::{Collector, Point, Report},
+};
 use crate::tail::Tails;
 
 /// After this much, reading rests until [`REST`] has passed. A function that prints without end then waits for its
@@ -38,6 +42,11 @@ pub(crate) struct Line {
     pub source: Option<String>,
     /// Set when workerd has begun to listen on it.
     socket: Option<String>,
+    #[serde(skip)]
+    pub cause: Cause,
+    /// Set if the line is only the glue's word that a handler has ended.
+    #[serde(skip)]
+    pub event: Option<Event>,
 }
 
 impl Line {
@@ -45,16 +54,27 @@ impl Line {
         Self { level: "warn".into(), message, ..Self::default() }
     }
 
-    pub fn publish(&self, version: &Version, tails: Option<&Tails>) {
-        let (tenant, function) = (version.tenant, &version.function_name);
-        tracing::debug!(target: "console", %tenant, function, level = self.level, text = self.message);
-        tails.inspect(|tails| tails.line(version, self));
+    pub fn publish(&self, version: &Version, tails: Option<&Tails>, reports: &Reports) {
+        let Self { level, message, cause, .. } = self;
+        let report = match &self.event {
+            Some(event) => Report::Ended { event, cause },
+            None => {
+                let (tenant, function) = (version.tenant, &version.function_name);
+                tracing::debug!(target: "console", %tenant, function, level, text = message);
+                Report::Log { level, message, cause }
+            }
+        };
+        if self.source.is_none() {
+            tails.inspect(|tails| tails.report(version, &report));
+            reports.collect(version, &report);
+        }
     }
 
-    pub fn collect(&self, version: &Version, reports: &Reports) {
-        if self.source.is_none() {
-            reports.collect(version, &Report::Log { level: &self.level, message: &self.message });
+    fn read_mark(mut self) -> Self {
+        if let Some((cause, event, rest)) = marks::split(&self.message) {
+            (self.message, self.cause, self.event) = (rest.to_owned(), cause, event);
         }
+        self
     }
 
     /// workerd gives what a service-worker script prints as a remark of its own, with no level.
@@ -123,9 +143,9 @@ impl Output {
             && let Some((piece, carried)) = piece_of(&line)
         {
             self.carried = carried;
-            return Some(piece);
+            return Some(piece.read_mark());
         }
-        Some(from_javascript(&line).unwrap_or_else(|_| Line {
+        Some(from_javascript(&line).map(Line::read_mark).unwrap_or_else(|_| Line {
             message: String::from_utf8_lossy(&line).trim_end().to_owned(),
             ..Line::default()
         }))
@@ -145,10 +165,10 @@ impl Output {
             let line = line.of_a_script().unwrap_or(line);
             exceptions.note(&line);
             if !line.is_verbose() && !verdicts.note(&line) {
-                line.publish(&version, tails.as_ref());
-                line.collect(&version, &reports);
+                line.publish(&version, tails.as_ref(), &reports);
             }
-            burst += line.message.len() + 256;
+            let thrown = line.event.as_ref().and_then(|event| event.thrown.as_ref());
+            burst += line.message.len() + thrown.map_or(0, String::len) + 256;
             if burst > BURST_BYTES {
                 tokio::time::sleep_until(burst_began + REST).await;
                 (burst, burst_began) = (0, tokio::time::Instant::now());

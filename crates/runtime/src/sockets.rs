@@ -32,8 +32,8 @@ use tokio_util::{io::InspectWriter, sync::CancellationToken};
 use crate::{
     Backend, CfBlob, Gated, Request, Requester, Response,
     config::{
-        AFTERWORK_HOST, CACHE, CF_HEADER, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, STUB_SOCKET,
-        TAIL,
+        AFTERWORK_HOST, CACHE, CF_HEADER, CHANNEL_HEADER, GATEWAY_SOCKET, NODE_SOCKET, OUTBOUND, SPANS,
+        STUB_SOCKET, TAIL,
     },
     launcher::Launcher,
     tail::LONGEST_EVENT,
@@ -224,6 +224,10 @@ impl Sockets {
             OUTBOUND if is_for_database(&request) => self.backend.database(requester, request),
             OUTBOUND => self.go_out(vouched(request)).await?,
             CACHE => self.backend.cache(requester, request).await,
+            SPANS => {
+                launcher.reports.collect_spans(requester.version.clone(), request.into_body()).await;
+                StatusCode::NO_CONTENT.into_response()
+            }
             TAIL => {
                 let event = axum::body::to_bytes(request.into_body(), LONGEST_EVENT).await;
                 launcher.tails.trace(&requester.version, &event.unwrap_or_default());

@@ -7,7 +7,6 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use crate::{
     life::Life,
     pool::Pool,
-    tail::Tailed,
     watchdog::{GLANCE, TICK},
 };
 
@@ -37,7 +36,6 @@ pub(crate) async fn supervise(pool: Weak<Pool>) {
 #[derive(Default)]
 struct Rounds {
     closely_watched: Vec<Arc<Life>>,
-    tailed: Tailed,
 }
 
 impl Rounds {
@@ -46,7 +44,6 @@ impl Rounds {
         let mut lives = pool.launcher.lives();
         lives.iter().for_each(|life| life.examine(&pool.launcher.fairness));
         pool.launcher.fairness.review(&lives);
-        self.tailed.review(&pool.launcher.tails, &lives);
         pool.tend();
         pool.make_room(spent);
         lives.retain(|life| life.needs_glances());

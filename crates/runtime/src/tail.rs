@@ -1,14 +1,10 @@
 //! A live feed of a function's requests, logs and exceptions, in the format of `wrangler tail`.
 //!
 //! Tracing costs an isolate, and CPU on every request, so ordinary processes have none. While
-//! someone listens, stateless work goes to processes that do. Objects are reset to get there, as on
-//! Cloudflare. Until then, their feed is what their process prints.
+//! someone listens, stateless work goes to processes that do. Objects would have to be reset to get
+//! there, so their feed is made of what their process prints.
 
-use std::{
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use leasehold_model::{Env, FunctionId, json::from_javascript, version::Version};
@@ -16,36 +12,14 @@ use parking_lot::RwLock;
 use serde_json::{Value, json};
 use tokio::sync::broadcast::{self, error::RecvError};
 
-use crate::{Exit, config::AFTERWORK_HOST, life::Life, output::Line};
+use crate::{Cause, Event, Report, config::AFTERWORK_HOST};
 
 /// A listener that falls further behind than this misses events, and is told how many.
 const BACKLOG: usize = 256;
 pub(crate) const LONGEST_EVENT: usize = 1 << 20;
 
-/// Objects stay traced this long after the last listener, so that one who returns resets nothing.
-const LINGER: Duration = Duration::from_secs(600);
-
 #[derive(Clone, Default)]
 pub(crate) struct Tails(Arc<RwLock<HashMap<FunctionId, broadcast::Sender<Bytes>>>>);
-
-/// When each function that was tailed lately was last seen to be.
-#[derive(Default)]
-pub(crate) struct Tailed(HashMap<FunctionId, Instant>);
-
-impl Tailed {
-    /// Has the object processes replaced that lack tracing, or have long had no use for it.
-    pub fn review(&mut self, tails: &Tails, lives: &[Arc<Life>]) {
-        let now = Instant::now();
-        self.0.extend(tails.0.read().keys().map(|function| (*function, now)));
-        self.0.retain(|_, seen| now - *seen < LINGER);
-        for life in lives.iter().filter(|life| life.hosts_objects()) {
-            let seen = self.0.get(&life.version.function);
-            if seen == Some(&now) && !life.is_traced || seen.is_none() && life.is_traced {
-                life.superseded.cancel();
-            }
-        }
-    }
-}
 
 /// One listener's feed.
 pub struct Tail {
@@ -98,25 +72,33 @@ impl Tails {
     /// An event from `glue/tail.js`.
     pub fn trace(&self, version: &Version, event: &[u8]) {
         self.send(version, || match from_javascript(event) {
-            Ok(event) => without_orders(event),
+            Ok(event) => without_questions(event),
             Err(_) => notice("An event is missing here, as it was over 1 MiB or nested too deeply."),
         });
     }
 
-    pub fn line(&self, version: &Version, line: &Line) {
-        self.send(version, || match line.exception() {
-            Some(message) => failure("exception", message),
-            None if line.source.is_some() => Value::Null,
-            None => {
-                let timestamp = Env::system().wall_ms();
-                let log = json!({ "level": line.level, "message": [line.message], "timestamp": timestamp });
-                json!({ "outcome": "ok", "logs": [log] })
+    /// From a process that has no tail worker, or about any that has ended.
+    pub fn report(&self, version: &Version, report: &Report) {
+        self.send(version, || match *report {
+            Report::Log { level, message, cause } => {
+                let log =
+                    json!({ "level": level, "message": [message], "timestamp": Env::system().wall_ms() });
+                caused(json!({ "outcome": "ok", "logs": [log] }), cause)
             }
+            Report::Ended { event: Event { handler, took_ms, thrown, .. }, cause } => {
+                let mut event = thrown.as_ref().map_or(json!({ "outcome": "ok" }), |stack| exception(stack));
+                if handler == "alarm" {
+                    let began = jiff::Timestamp::from_millisecond(
+                        Env::system().wall_ms().saturating_sub(*took_ms) as i64,
+                    );
+                    event["event"] = json!({ "scheduledTime": began.unwrap_or_default().to_string() });
+                }
+                caused(event, cause)
+            }
+            Report::Exception { stack, is_told: false, .. } => exception(stack),
+            Report::Exit(exit) => failure(exit.outcome(), "Error", &exit.to_string(), ""),
+            Report::Exception { .. } | Report::Point { .. } => Value::Null,
         });
-    }
-
-    pub fn exit(&self, version: &Version, exit: &Exit) {
-        self.send(version, || failure(exit.outcome(), &exit.to_string()));
     }
 
     fn send(&self, version: &Version, event: impl FnOnce() -> Value) {
@@ -138,12 +120,11 @@ impl Tails {
     }
 }
 
-/// The node's orders and questions are requests too, and some carry a secret. Of those, only what
-/// a constructor logged on being woken is the tenant's.
-fn without_orders(event: Value) -> Value {
+/// The node's questions are requests too. Of those, only what the function logged meanwhile is the tenant's.
+fn without_questions(event: Value) -> Value {
     let url = event["event"]["request"]["url"].as_str().unwrap_or_default();
     let host = url.strip_prefix("http://").and_then(|rest| rest.split('/').next());
-    if !matches!(host, Some("glue" | "wake" | "abort" | AFTERWORK_HOST)) {
+    if !matches!(host, Some("glue" | AFTERWORK_HOST)) {
         return event;
     }
     match event["logs"].as_array() {
@@ -159,7 +140,22 @@ fn notice(message: &str) -> Value {
     json!({ "outcome": "ok", "event": null, "eventTimestamp": now, "exceptions": [], "logs": [log] })
 }
 
-fn failure(outcome: &str, message: &str) -> Value {
-    let exception = json!({ "name": "Error", "message": message, "timestamp": Env::system().wall_ms() });
+fn caused(mut event: Value, cause: &Cause) -> Value {
+    if let Some((class, name)) = cause.object.as_ref().and_then(|object| object.split_once(' ')) {
+        (event["entrypoint"], event["object"]) = (json!(class), json!(name));
+    }
+    event
+}
+
+fn exception(stack: &str) -> Value {
+    let (head, frames) = stack.split_at(stack.find("\n    at ").unwrap_or(stack.len()));
+    let (name, message) =
+        head.split_once(": ").filter(|(name, _)| !name.contains(' ')).unwrap_or(("Error", head));
+    failure("exception", name, message, frames.trim_start_matches('\n'))
+}
+
+fn failure(outcome: &str, name: &str, message: &str, stack: &str) -> Value {
+    let exception =
+        json!({ "name": name, "message": message, "stack": stack, "timestamp": Env::system().wall_ms() });
     json!({ "outcome": outcome, "exceptions": [exception] })
 }

@@ -17,6 +17,8 @@ let unfinished = 0;
 let hasBegunAny = false;
 /** False in an isolate that workerd has put in place of one that ran out of memory. That counts nothing. */
 let seesAll = false;
+/** @type {{ failed?: (error: unknown) => void }} A module has its log told of work that fails. */
+const hearers = {};
 
 const finish = () => void unfinished--;
 const begin = () => (unfinished++, finish);
@@ -25,7 +27,7 @@ const begin = () => (unfinished++, finish);
 export function watchWaitUntil(holder) {
   keepThrough(holder);
   intercept(holder, "waitUntil", (native, receiver, args) => {
-    if (args.length > 0) args[0] = watched(passWork(args[0]), begin);
+    if (args.length > 0) args[0] = watched(passWork(args[0]), begin, hearers.failed);
     apply(native, receiver, args);
     if (hasBegunAny) return;
     hasBegunAny = true;

@@ -8,7 +8,21 @@ const printable = (_, value) => (typeof value === "bigint" ? `${value}n` : value
 
 /** Marks the lines of verdicts.js, and the batch that it is shown. */
 const VERDICT = "__leasehold_verdict";
-const isOwnLine = (/** @type {TraceLog} */ { message }) => typeof message?.[0] === "string" && message[0].startsWith(VERDICT);
+const isOwnLine = (/** @type {{ message: any }} */ { message }) => typeof message?.[0] === "string" && message[0].startsWith(VERDICT);
+/** What calls/logs.js puts at the start of a line. */
+// oxlint-disable-next-line no-control-regex
+const MARK = /^\x1e([^\x1e]*)\x1e( ?)/;
+
+/**
+ * A line as the function printed it. The glue's own give nothing.
+ * @param {TraceLog} log
+ */
+function unmarked({ level, timestamp, message }) {
+  const [first, ...rest] = Array.isArray(message) ? message : [];
+  const [mark, json, space] = (typeof first === "string" && MARK.exec(first)) || [];
+  if (json?.includes('"event":{')) return [];
+  return [{ level, timestamp, message: mark ? [...(space ? [first.slice(mark.length)] : []), ...rest] : message }];
+}
 
 export default {
   /**
@@ -17,7 +31,7 @@ export default {
    */
   async tail(events, env) {
     const post = (/** @type {TraceItem} */ event) =>
-      env.NODE.fetch("http://node/", { method: "POST", body: JSON.stringify({ ...event, logs: event.logs.filter((log) => !isOwnLine(log)) }, printable) });
+      env.NODE.fetch("http://node/", { method: "POST", body: JSON.stringify({ ...event, logs: event.logs.flatMap(unmarked).filter((log) => !isOwnLine(log)) }, printable) });
     await Promise.all(events.filter(({ event }) => !(event && "queue" in event && event.queue === VERDICT)).map(post));
   },
 };

@@ -147,9 +147,7 @@ impl Switch {
     /// Carries a callee's lines until the connection ends.
     pub async fn serve_callee(self: &Arc<Self>, stream: UnixStream, port: DebugPort) {
         let (switch, events) = (Arc::downgrade(self), port.events());
-        self.edit(|table, _| {
-            (table.buffers, table.events_may_end_late) = (port.buffers(), !port.is_traced())
-        });
+        self.edit(|table, _| (table.buffers, table.has_spans) = (port.buffers(), port.has_spans()));
         port.end_answered_calls_with(move || {
             let switch = switch.upgrade().inspect(|switch| switch.expire_sessions(Instant::now()));
             let switch = switch.filter(|switch| !switch.outbox.is_empty());

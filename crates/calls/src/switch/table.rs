@@ -70,8 +70,8 @@ pub struct Table {
     /// For the watchdog: what starts a caller's code, and what a callee holds for its answers.
     pub events: EventCount,
     pub buffers: Buffers,
-    /// Whether an object's event may end long after its answer. A tail would show that.
-    pub events_may_end_late: bool,
+    /// Whether a callee's events are traced. Each call then needs one of its own, which ends with it.
+    pub has_spans: bool,
     /// Set when something is queued for a call that is not both plain and answered.
     pub is_awaited: bool,
     /// Whether the callers are objects. Until one's call has ended it seems to have pending work, which a move waits for.
@@ -120,7 +120,7 @@ impl Table {
         let (line, inbox) = self.open()?;
         let object = if let Recipient::Object { id, .. } = recipient { Some(id) } else { None };
         // The end of an entrypoint's event cancels whatever it has not given to `waitUntil`.
-        let may_end_late = self.events_may_end_late && object.is_some();
+        let may_end_late = object.is_some() && !self.has_spans;
         let way =
             purpose.filter(|_| may_end_late).map(|it| (self.sessions.lend(it, line, Instant::now()), it));
         let start = if let Some((Way::Kept(session), _)) = way {

@@ -59,9 +59,13 @@ impl Callee {
     /// Starts an RPC as questions 1 and 2, and returns what the process is sent.
     fn start(&mut self) -> (LineId, Arc<Inbox>, Vec<Message>) {
         let (line, inbox) = self.dial();
+        (line, inbox, self.start_on(line))
+    }
+
+    fn start_on(&mut self, line: LineId) -> Vec<Message> {
         let mut frames = call(1, Pipelined::Result(0), workerd::JS_RPC_SESSION, None);
         frames.extend(call(2, Pipelined::Result(1), workerd::JS_RPC_CALL, Some(0)));
-        (line, inbox, self.send(line, frames))
+        self.send(line, frames)
     }
 
     fn send(&mut self, line: LineId, mut frames: BytesMut) -> Vec<Message> {
@@ -155,7 +159,10 @@ fn a_cut_answers_the_process_and_frees_all_that_it_held() {
 #[test]
 fn a_line_ends_by_itself_once_nothing_on_it_is_live() {
     let mut callee = Callee::default();
-    let (line, _, asked) = callee.start();
+    // A plain call to an object ends sooner, with its answer.
+    let entrypoint = Recipient::Entrypoint { name: None, props: None };
+    let (line, _) = callee.0.open_event(entrypoint, None, None, &mut BytesMut::new()).unwrap();
+    let asked = callee.start_on(line);
     let [(Cap::Sender { export, .. }, _)] = asked[1].caps() else { panic!("no export") };
     for (id, asked) in [1, 2].into_iter().zip(&asked) {
         callee.receive(frame(|out| build::refusal(out, question(asked), Refusal::Cancelled)));
@@ -170,17 +177,15 @@ fn a_line_ends_by_itself_once_nothing_on_it_is_live() {
 fn only_the_end_of_a_plain_and_answered_call_to_an_object_can_wait_long() {
     let object = Recipient::Object { class: "Room", id: ObjectId([7; 32]) };
     let entrypoint = Recipient::Entrypoint { name: None, props: None };
-    // Whether it is tailed, a stub that is passed, and whether the result has a disposer, if there is a result.
-    for (recipient, is_traced, stub, has_disposer, is_awaited) in [
-        (object, false, None, Some(false), false),
-        (object, false, None, Some(true), true),
-        (object, false, None, None, true),
-        (object, false, Some(&b"token"[..]), Some(false), true),
-        (object, true, None, Some(false), true),
-        (entrypoint, false, None, Some(false), true),
+    // A stub that is passed, and whether the result has a disposer, if there is a result.
+    for (recipient, stub, has_disposer, is_awaited) in [
+        (object, None, Some(false), false),
+        (object, None, Some(true), true),
+        (object, None, None, true),
+        (object, Some(&b"token"[..]), Some(false), true),
+        (entrypoint, None, Some(false), true),
     ] {
         let mut callee = Callee::default();
-        callee.0.events_may_end_late = !is_traced;
         let (line, _) = callee.0.open_event(recipient, None, None, &mut BytesMut::new()).unwrap();
         let asked = callee.send(line, values::question("method", stub));
         callee.receive(frame(|out| build::empty_result(out, question(&asked[0]))));
@@ -194,7 +199,7 @@ fn only_the_end_of_a_plain_and_answered_call_to_an_object_can_wait_long() {
             callee.close(line);
         }
         assert!(callee.0.is_empty());
-        assert_eq!(callee.0.is_awaited, is_awaited, "{is_traced} {stub:?} {has_disposer:?}");
+        assert_eq!(callee.0.is_awaited, is_awaited, "{stub:?} {has_disposer:?}");
     }
 }
 
@@ -202,7 +207,6 @@ fn only_the_end_of_a_plain_and_answered_call_to_an_object_can_wait_long() {
 #[test]
 fn a_plain_call_is_over_before_its_process_hears_so() {
     let mut callee = Callee::default();
-    callee.0.events_may_end_late = true;
     let (_, _, asked) = callee.start();
     for asked in &asked {
         callee.receive(frame(|out| build::empty_result(out, question(asked))));
@@ -241,7 +245,6 @@ impl Callee {
     /// One with a spare session for `Room.look`, which the process breaks as its export 9.
     fn with_a_session() -> Self {
         let mut callee = Self::default();
-        callee.0.events_may_end_late = true;
         let (line, _, sent) = callee.ask("Room", values::question("look", None));
         callee.answer(line, &sent);
         let (line, _, sent) = callee.ask("Room", values::question("look", None));

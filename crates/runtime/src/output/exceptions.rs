@@ -1,8 +1,8 @@
 //! Pairs the exceptions that one process prints with the requests that they failed.
 //!
-//! workerd prints a stack with no sign of its request, and answers that request with a bare 500. To
-//! catch it in JavaScript would cost every request, so the two are paired by time. Where different
-//! exceptions fail requests at the same moment, the report says that it is not sure.
+//! workerd prints a stack with no sign of its request, and answers that request with a bare 500. The
+//! glue can't wrap every handler, as a service-worker script's, so the two are paired by time. Where
+//! different exceptions fail requests at the same moment, the report says that it is not sure.
 //!
 //! For an exception that is retryable it closes the connection instead, as a crash would, but says so.
 
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 
 use super::{Line, Report, Reports};
+use crate::tail::Tails;
 
 /// How long exceptions are gathered, and their requests' answers waited for.
 const GATHERING: Duration = Duration::from_millis(100);
@@ -36,6 +37,7 @@ pub(crate) struct Exceptions {
     tenant: String,
     version: Arc<Version>,
     reports: Arc<Reports>,
+    tails: Option<Tails>,
     gathered: Mutex<Gathered>,
     /// The message of the last exception that was retryable.
     retryable: Mutex<String>,
@@ -51,15 +53,23 @@ struct Gathered {
     /// The different messages that requests failed with.
     failures: Vec<String>,
     rays: Vec<(Instant, String)>,
+    /// Stacks that the glue has told of, each with its cause.
+    told: Vec<String>,
 }
 
 impl Exceptions {
-    pub fn new(tenant: &str, version: Arc<Version>, reports: Arc<Reports>) -> Arc<Self> {
+    pub fn new(
+        tenant: &str,
+        version: Arc<Version>,
+        reports: Arc<Reports>,
+        tails: Option<Tails>,
+    ) -> Arc<Self> {
         let (gathered, retryable, closings, has_closed) = Default::default();
         Arc::new(Self {
             tenant: tenant.to_owned(),
             version,
             reports,
+            tails,
             gathered,
             retryable,
             closings,
@@ -115,6 +125,12 @@ impl Exceptions {
     }
 
     pub fn note(self: &Arc<Self>, line: &Line) {
+        if let Some(stack) = line.event.as_ref().and_then(|event| event.thrown.as_deref()).map(shortened) {
+            let told = &mut self.gathered.lock().told;
+            if told.len() <= MOST_STACKS && !told.iter().any(|known| known == stack) {
+                told.push(stack.to_owned());
+            }
+        }
         let closing = self.note_closing(line);
         let stack = line.stack().filter(|it| !is_ours(it)).map(shortened);
         let failure = line.exception().map(shortened).or(closing.as_deref());
@@ -140,13 +156,18 @@ impl Exceptions {
 
     async fn report_soon(self: Arc<Self>) {
         tokio::time::sleep(GATHERING).await;
-        let Gathered { stacks, failures, mut rays } = std::mem::take(&mut *self.gathered.lock());
+        let Gathered { stacks, failures, mut rays, told } = std::mem::take(&mut *self.gathered.lock());
         rays.retain(|(at, _)| at.elapsed() < STALE);
         let rays = Vec::from_iter(rays.into_iter().map(|(_, ray)| ray));
         for (stack, count) in &stacks {
             let has_failed = failures.iter().any(|failure| is_stack_of(stack, failure));
             let rays = if has_failed { &rays[..] } else { &[] };
-            let report = Report::Exception { stack, count: *count, rays, is_sure: failures.len() <= 1 };
+            // workerd prints no causes, and of an object that is no error only its class.
+            let is_vague = stack == OTHERS || stack.starts_with("#<");
+            let is_told = told.iter().any(|told| is_vague || told.starts_with(stack));
+            let report =
+                Report::Exception { stack, count: *count, rays, is_sure: failures.len() <= 1, is_told };
+            self.tails.as_ref().inspect(|tails| tails.report(&self.version, &report));
             self.reports.exception(&self.tenant, &self.version, &report);
         }
     }

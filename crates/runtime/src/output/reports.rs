@@ -1,5 +1,5 @@
 //! What functions have to say to the operator: exceptions for the node's log, at a bounded rate, and
-//! everything for a collector, if there is one.
+//! everything for the logbook and for a collector, if there is one.
 
 use std::{
     collections::HashMap,
@@ -11,24 +11,36 @@ use leasehold_model::{TenantId, json::from_javascript, version::Version};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use crate::Runtimes;
+use super::{Cause, Event};
+use crate::{Exit, Runtimes, config::Role};
 
 /// The log takes this many lines of exceptions in each period: from one tenant, and from all.
 const PERIOD: Duration = Duration::from_secs(10);
 const TENANT_LINES: u32 = 20;
 const NODE_LINES: u32 = 500;
+/// workerd aims at 1 MiB.
+const LONGEST_EXPORT: usize = 4 << 20;
 
 pub enum Report<'a> {
     Log {
         level: &'a str,
         message: &'a str,
+        cause: &'a Cause,
     },
+    Ended {
+        event: &'a Event,
+        cause: &'a Cause,
+    },
+    /// A process ended that the node had not stopped.
+    Exit(&'a Exit),
     /// It was thrown `count` times. `rays` are the requests that it failed, or if `is_sure` is false, may have.
     Exception {
         stack: &'a str,
         count: u32,
         rays: &'a [String],
         is_sure: bool,
+        /// Whether an `Ended` has had it too.
+        is_told: bool,
     },
     Point {
         dataset: &'a str,
@@ -47,10 +59,19 @@ pub struct Point {
 pub trait Collector: Send + Sync + 'static {
     /// It must not wait.
     fn collect(&self, version: &Version, report: &Report);
+
+    /// The share of the function's invocations whose spans it wants.
+    fn traced_share(&self, _: &Version) -> Option<f64> {
+        None
+    }
+
+    /// Takes a request of OTLP, in JSON. It may compute for some milliseconds.
+    fn collect_spans(&self, _: &Version, _export: &[u8]) {}
 }
 
 pub(crate) struct Reports {
     collector: Option<Arc<dyn Collector>>,
+    logbook: Option<Arc<dyn Collector>>,
     logged: Mutex<Logged>,
 }
 
@@ -80,17 +101,27 @@ impl Runtimes {
 }
 
 impl Reports {
-    pub fn new(collector: Option<Arc<dyn Collector>>) -> Arc<Self> {
-        Arc::new(Self { collector, logged: Mutex::default() })
+    pub fn new(collector: Option<Arc<dyn Collector>>, logbook: Option<Arc<dyn Collector>>) -> Arc<Self> {
+        Arc::new(Self { collector, logbook, logged: Mutex::default() })
     }
 
     pub fn collect(&self, version: &Version, report: &Report) {
-        self.collector.as_ref().inspect(|collector| collector.collect(version, report));
+        self.collector.iter().chain(&self.logbook).for_each(|collector| collector.collect(version, report));
+    }
+
+    pub fn traced_share(&self, version: &Version, role: Role) -> Option<f64> {
+        self.collector.as_ref().filter(|_| role.has_spans())?.traced_share(version)
+    }
+
+    pub async fn collect_spans(&self, version: Arc<Version>, export: axum::body::Body) {
+        let Some(collector) = self.collector.clone() else { return };
+        let export = axum::body::to_bytes(export, LONGEST_EXPORT).await.unwrap_or_default();
+        _ = tokio::task::spawn_blocking(move || collector.collect_spans(&version, &export)).await;
     }
 
     /// `tenant` is the name of the version's.
     pub fn exception(&self, tenant: &str, version: &Version, report: &Report) {
-        let Report::Exception { stack, count, rays, is_sure } = *report else { return };
+        let Report::Exception { stack, count, rays, is_sure, .. } = *report else { return };
         let labels = [("tenant", tenant.to_owned()), ("function", version.function_name.clone())];
         metrics::counter!("leasehold_runtime_exceptions_total", &labels).increment(count.into());
         self.collect(version, report);

@@ -38,7 +38,7 @@ interface ContextStore<T> {
 }
 
 declare module "node-internal:async_hooks" {
-  const hooks: { AsyncLocalStorage: { new (): ContextStore<number> } };
+  const hooks: { AsyncLocalStorage: { new <T>(): ContextStore<T> } };
   export default hooks;
 }
 

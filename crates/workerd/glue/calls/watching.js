@@ -22,13 +22,14 @@ export function passWork(work) {
  * Returns what `waitUntil` should get in place of `work`.
  * @param {any} work
  * @param {() => () => void} begin Gives what to call at the end.
+ * @param {(error: unknown) => void} [failed]
  * @returns {any}
  */
-export function watched(work, begin) {
+export function watched(work, begin, failed) {
   if (typeof work?.then !== "function") return work;
   try {
     const finish = () => end();
-    applyNative(then, work, [finish, finish]);
+    applyNative(then, work, [finish, (/** @type {unknown} */ error) => (finish(), failed?.(error))]);
     const end = begin();
     return work;
   } catch {
@@ -36,7 +37,7 @@ export function watched(work, begin) {
   }
   // Its `then` may be what starts it, so that is called once, and only if workerd would call it.
   // oxlint-disable-next-line no-thenable
-  return { then: (/** @type {unknown[]} */ ...outcomes) => applyNative(then, watched(NativePromise.resolve(work), begin), outcomes) };
+  return { then: (/** @type {unknown[]} */ ...outcomes) => applyNative(then, watched(NativePromise.resolve(work), begin, failed), outcomes) };
 }
 
 /**

@@ -142,3 +142,28 @@ async fn it_shows_failures_that_give_no_answer_and_goes_on_while_text_is_selecte
         () = call => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_searches_its_logs_with_its_own_token() {
+    let fleet = Fleet::start(1, 1).await;
+    let (http, _) = (client(), fleet.account().await);
+    let acme = fleet.operator().tenant(&http, "acme", None).await.unwrap();
+    let code = "function checkOut() { throw new RangeError('no cart'); }
+        export default { fetch({ url }) {
+          console.log('<img src=x>');
+          return url.endsWith('/throw') ? checkOut() : new Response();
+        } }";
+    let shop = Script::new("shop", code).set("observability", json!({ "enabled": true }));
+    acme.upload(&http, &shop).await.unwrap();
+    let app = App::new("shop.acme.localhost", fleet.addresses());
+    for _ in 0..60 {
+        app.get("/").await.ok();
+    }
+    let failed = app.get("/throw").await;
+    let saved = async || fleet.metric(&fleet.nodes[0], "leasehold_logbook_saved_total").await;
+    leasehold_testbed::eventually("all is saved", async || (saved().await == 123.0).then_some(())).await;
+    let mint = http.post(format!("{}/operator/tenants/acme/tokens", acme.api_url));
+    let minted = leasehold_testbed::api_result(mint.bearer_auth(&acme.api_token)).await.unwrap();
+    let settings = json!({ "tenantsToken": minted["token"], "ray": failed.header("cf-ray") });
+    browse("logs.js", &fleet, &fleet.nodes[0], settings, async |_| {}).await;
+}
