@@ -111,13 +111,15 @@ impl Database {
 
     /// Applies the log's transaction, if it has a whole one, and says whether it published edits.
     /// After an error nothing has changed, and workerd resets the object.
-    pub fn commit(&mut self, disk: &mut Disk, ring: &mut Ring) -> Result<Option<bool>> {
+    ///
+    /// One that `ends_removal` needs no quota while the database is small, so that `deleteAll()` and a new schema go through.
+    pub fn commit(&mut self, disk: &mut Disk, ring: &mut Ring, ends_removal: bool) -> Result<Option<bool>> {
         let Some(transaction) = self.wal.as_mut().ok_or(EIO)?.take_transaction()? else { return Ok(None) };
         let private = self.place.name.file == ALARM_LIST || self.is_blank() && leaves_blank(&transaction)?;
         if private {
             transaction.each_page(.., |index, page| self.pages.write(disk, page, offset(index)))?;
         } else {
-            self.grow(disk, ring, &transaction)?;
+            self.grow(disk, ring, &transaction, ends_removal)?;
             if let Err(error) = self.overwrite_and_publish(disk, ring, &transaction) {
                 sys::die("writing a commit", error);
             }
@@ -127,13 +129,21 @@ impl Database {
     }
 
     /// Does all that needs new space, so that a full disk is met before anything is overwritten.
-    fn grow(&mut self, disk: &mut Disk, ring: &Ring, transaction: &Transaction) -> Result<()> {
+    fn grow(
+        &mut self,
+        disk: &mut Disk,
+        ring: &Ring,
+        transaction: &Transaction,
+        ends_removal: bool,
+    ) -> Result<()> {
         if self.is_blank() && !transaction.writes(0) {
             return Err(EIO);
         }
         let before = self.pages.length();
         let added_bytes = offset(transaction.page_count).saturating_sub(before);
-        if transaction.page_count > MAX_PAGES_IN_MEMORY && !ring.take_room(added_bytes) {
+        let needs_room =
+            transaction.page_count > MAX_PAGES_IN_MEMORY || ring.is_over_quota() && !ends_removal;
+        if needs_room && !ring.take_room(added_bytes) {
             return Err(ENOSPC);
         }
         let blank = self.is_blank().then(|| self.page(disk, 0)).transpose()?;

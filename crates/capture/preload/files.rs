@@ -261,6 +261,7 @@ impl Files {
         let transactions = &mut self.transactions;
         match (message, Context::running()) {
             (Message::Entrypoint, _) => transactions.listeners.add_entrypoints(),
+            (Message::LoadedCode, _) => transactions.listeners.add_loaded_code(),
             (Message::AnyNotices, _) => return self.ring.take_notices(notices),
             (Message::Received, _) => self.ring.count_message(),
             (Message::Chunk, Some(context)) => transactions.told(context),
@@ -365,7 +366,9 @@ impl Files {
 
     pub fn sync(&mut self, fd: c_int) -> Result<()> {
         let Handle::Wal(connection) = self.handle(fd)? else { return Ok(()) };
-        let published = database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring);
+        let ends_removal = self.ring.is_over_quota() && self.uncommitted.contains(&connection.name.root());
+        let published =
+            database(&mut self.databases, connection)?.commit(&mut self.disk, &mut self.ring, ends_removal);
         let Some(has_edits) = self.unless_half_done(Some(&connection.name), published)? else {
             return Ok(());
         };

@@ -75,6 +75,10 @@ impl Ring {
         length
     }
 
+    pub fn is_over_quota(&self) -> bool {
+        self.header.is_over_quota.load(SeqCst) != 0
+    }
+
     /// Whether the tenant's share of the disk has room for so much more.
     pub fn take_room(&self, bytes: u64) -> bool {
         let is_taken = self.header.room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(bytes)).is_ok();

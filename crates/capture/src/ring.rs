@@ -164,9 +164,11 @@ impl Ring {
     }
 
     /// Sets how much the process may add to files from now on, and what its temporary files may take regardless.
-    pub fn limit_growth(&self, bytes: u64, leeway: u64) {
+    /// With `None`, not even small databases may grow.
+    pub fn limit_growth(&self, bytes: Option<u64>, leeway: u64) {
         self.mapping.header().leeway.store(leeway, SeqCst);
-        self.mapping.header().room.store(bytes, SeqCst);
+        self.mapping.header().room.store(bytes.unwrap_or(0), SeqCst);
+        self.mapping.header().is_over_quota.store(bytes.is_none().into(), SeqCst);
     }
 
     pub fn temporary_bytes(&self) -> u64 {

@@ -76,6 +76,8 @@ pub struct Header {
     pub messages: AtomicU32,
     /// How many commits and temporary files the library has refused, for needing more than `room`.
     pub refusals: AtomicU32,
+    /// Set by the node while the tenant is over its quota. Then even a small database needs `room`.
+    pub is_over_quota: AtomicU32,
     /// The bytes that the process may yet add to files. The node sets it, and the library takes from it.
     pub room: AtomicU64,
     /// The length of its temporary files, which the node can't see.

@@ -135,16 +135,19 @@ impl<O: Object> Database<O> {
 /// the turn's transaction, and no turn's share of it grows with the file.
 fn shrink(turn: &Turn) -> Result<()> {
     let pages = (turn.size_bytes / crate::pages::PAGE_BYTES) as u32;
-    let free = if pages > SPARE_PAGES { turn.value("PRAGMA freelist_count", [])?.unwrap_or(0) } else { 0 };
-    if free <= SPARE_PAGES.max(pages / 4) {
+    // Free pages count against a quota, so deletes must give them back.
+    let is_over_quota = turn.catalog.refuses_growth(turn.key.kind, turn.key.namespace);
+    let spare = if is_over_quota { 0 } else { SPARE_PAGES.max(pages / 4) };
+    let free = if pages > spare { turn.value("PRAGMA freelist_count", [])?.unwrap_or(0) } else { 0 };
+    if free <= spare {
         return Ok(());
     }
-    if pages.saturating_sub(free) < SPARE_PAGES {
+    if free > SPARE_PAGES && pages.saturating_sub(free) < SPARE_PAGES {
         // This costs what is left. It may change rowids that are no primary key, so none may outlive its turn.
         return turn.db.execute_batch("VACUUM");
     }
     // To give one page back, SQLite may search the whole list of free ones.
-    let count = (MOST_SEARCHED / free).clamp(4, 512);
+    let count = (MOST_SEARCHED / free).clamp(4, if is_over_quota { SPARE_PAGES } else { 512 });
     let mut vacuum = turn.db.prepare(&format!("PRAGMA incremental_vacuum({count})"))?;
     vacuum.query_map([], |_| Ok(()))?.collect()
 }

@@ -2,17 +2,20 @@
 //!
 //! As with the node's other limits, a tenant may hold three times what is still free, unless the cluster has no other.
 //! The capture library refuses a commit or a temporary file that would grow past that, just as a full disk would. So such a
-//! write changes nothing, and the tenant can still read, overwrite and delete.
+//! write changes nothing, and the tenant can still read, overwrite and delete. One that is over its quota has no room at all.
 //!
 //! An object counts wherever its files are: in a process, in one that a deploy has retired, or between two.
 
 use std::{
     collections::HashMap,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
-use leasehold_model::{TenantId, room_in_share};
+use leasehold_model::{TenantId, catalog::Catalog, room_in_share};
 use leasehold_storage::OpenObject;
 use rustix::fs::statvfs;
 use tokio::{sync::Mutex, task::spawn_blocking, time::sleep};
@@ -58,15 +61,23 @@ struct Usage {
 }
 
 pub async fn keep(node: &ObjectsNode) {
+    let mut catalogs = node.member.watch_catalog();
     loop {
+        let seen = catalogs.borrow_and_update().clone();
         let free = {
             let mut latest = node.disk_shares.latest.lock().await;
             let count = latest.insert(Count::take(node).await);
-            node.hosts.all().iter().for_each(|host| count.limit(host));
+            node.hosts.all().iter().for_each(|host| count.limit(host, &node.member.catalog()));
             count.free
         };
-        sleep(Duration::from_secs(free / FASTEST_BYTES_PER_SECOND).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
-            .await;
+        let has_verdict = |now: &Arc<Catalog>| {
+            now.tenants_changed_since(&seen).any(|it| now.is_over_quota(it) != seen.is_over_quota(it))
+        };
+        let pause = Duration::from_secs(free / FASTEST_BYTES_PER_SECOND).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        tokio::select! {
+            () = sleep(pause) => {}
+            true = async { catalogs.wait_for(has_verdict).await.is_ok() } => {}
+        }
     }
 }
 
@@ -83,7 +94,7 @@ pub async fn admit(node: &ObjectsNode, host: &Host, object: &OpenObject) {
         Some(count) if count.began > asked => count,
         stale => stale.insert(Count::take(node).await),
     };
-    count.limit(host);
+    count.limit(host, &node.member.catalog());
 }
 
 impl Count {
@@ -109,7 +120,7 @@ impl Count {
         Self { began, free, usages }
     }
 
-    fn limit(&self, host: &Host) {
+    fn limit(&self, host: &Host, catalog: &Catalog) {
         let (room, leeway) = match &self.usages {
             Usages::Unlimited => (u64::MAX, 0),
             Usages::AtMost(held) => (room_in_share(*held, self.free), 0),
@@ -122,9 +133,11 @@ impl Count {
                 (room_in_share(usage.held, free), leeway)
             }
         };
-        if host.intake().limit_growth(room, leeway.max(LEAST_LEEWAY)) {
+        let is_over_quota = catalog.is_over_quota(host.version.tenant);
+        if host.intake().limit_growth((!is_over_quota).then_some(room), leeway.max(LEAST_LEEWAY)) {
             let function = &host.version.function_name;
-            tracing::warn!(function, "refusing writes, since their tenant has its share of the disk");
+            let cause = if is_over_quota { "is over its storage quota" } else { "has its share of the disk" };
+            tracing::warn!(function, "refusing writes, since their tenant {cause}");
         }
     }
 }

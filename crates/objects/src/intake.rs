@@ -181,7 +181,7 @@ impl Intake {
     }
 
     /// See [`Ring::limit_growth`]. Says whether the last limit refused any commit.
-    pub fn limit_growth(&mut self, bytes: u64, leeway: u64) -> bool {
+    pub fn limit_growth(&mut self, bytes: Option<u64>, leeway: u64) -> bool {
         self.ring.as_ref().inspect(|ring| ring.limit_growth(bytes, leeway));
         let refusals = self.refusals();
         self.refusals_at_limit.replace(refusals).unwrap_or(0) != refusals

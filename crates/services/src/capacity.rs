@@ -8,6 +8,10 @@ pub(crate) fn is_full(turn: &Turn) -> Result<bool> {
     holds_more_than(turn, LIMIT_BYTES)
 }
 
+pub(crate) fn is_over_quota(turn: &Turn) -> bool {
+    turn.catalog.refuses_growth(turn.key.kind, turn.key.namespace)
+}
+
 /// Free pages don't count, so deleting makes room at once though the file stays as long.
 fn holds_more_than(turn: &Turn, limit_bytes: u64) -> Result<bool> {
     if turn.size_bytes <= limit_bytes {

@@ -204,17 +204,21 @@ impl StorageNode {
         self.outwaiting(|| async move { unless_damaged(self.chain(place).await) }).await
     }
 
-    /// Shows `visit` each object that a readable index block names, with its chain unless that needs a damaged one.
+    /// Shows `visit` each object of the shards that it `wants` that a readable index block names, with its chain unless that needs a damaged one.
     /// The only error is an outage.
     pub(super) async fn visit_objects(
         &self,
+        wants: impl Fn(ShardId) -> bool + Copy + Send + Sync + 'static,
         mut visit: impl FnMut(Place, Option<Chain>),
     ) -> Result<(), Fault> {
         let mut places = {
             let holdings = self.holdings.read();
-            holdings.places(Walk::new(&self.files, &holdings.manifest.layers))
+            let mut walk = Walk::new(&self.files, &[]);
+            holdings.manifest.layers.iter().for_each(|layer| walk.add(layer, move |shard, _| wants(shard)));
+            holdings.places(walk)
         };
         while let batch @ [_, ..] = &places.next_batch().await?[..] {
+            let batch = Vec::from_iter(batch.iter().copied().filter(|place| wants(place.0)));
             let trails = Vec::from_iter(batch.iter().map(|place| self.holdings.read().trail(*place)));
             for (place, chain) in batch.iter().zip(Trail::follow_all(&self.files, &trails).await) {
                 visit(*place, unless_damaged(chain)?);
@@ -226,7 +230,11 @@ impl StorageNode {
 
     async fn with_gaps(&self) -> Result<BTreeSet<Place>, Fault> {
         let mut found = BTreeSet::new();
-        self.visit_objects(|place, chain| found.extend(chain.filter(Chain::has_gap).map(|_| place))).await?;
+        self.visit_objects(
+            |_| true,
+            |place, chain| found.extend(chain.filter(Chain::has_gap).map(|_| place)),
+        )
+        .await?;
         Ok(found)
     }
 
@@ -243,7 +251,7 @@ impl StorageNode {
                 emptied.remove(&object);
             }
         };
-        self.visit_objects(count).await?;
+        self.visit_objects(|_| true, count).await?;
         Ok(emptied.len())
     }
 

@@ -26,6 +26,7 @@ mod pins;
 mod policy;
 pub(crate) mod scribes;
 mod ship;
+mod sizes;
 mod storage;
 
 use std::{
@@ -47,6 +48,7 @@ pub use grants::ShardLoad;
 pub use joint::{JointGate, Unsaved};
 pub use losses::Barred;
 pub use object::OpenObject;
+pub use sizes::{Size, Sizes};
 pub use storage::{Health, ObjectInfo, Options, Storage};
 
 use crate::{

@@ -378,7 +378,7 @@ impl Storage {
             let epoch = self.serving_epoch(place.0).filter(|_| place.1.namespace == namespace)?;
             ObjectInfo::new(place, epoch, chain?.head())
         };
-        self.node.visit_objects(|place, chain| objects.extend(describe(place, chain))).await?;
+        self.node.visit_objects(|_| true, |place, chain| objects.extend(describe(place, chain))).await?;
         Ok(objects)
     }
 

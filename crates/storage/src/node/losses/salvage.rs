@@ -122,7 +122,7 @@ impl StorageNode {
                 lost.remove(&name);
             }
         };
-        self.visit_objects(judge).await?;
+        self.visit_objects(|_| true, judge).await?;
         Ok((hit, lost))
     }
 }
