@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use leasehold_bucket::{Bucket, BucketError};
+use leasehold_bucket::{Bucket, BucketError, identity::Keyring};
 use leasehold_coordinator::Seed;
 use leasehold_model::{
     Format,
@@ -79,7 +79,8 @@ impl Record for Backup {
     const MAGIC: [u8; 4] = *b"LHbk";
 
     fn format(&self) -> Format {
-        self.format.map_or(Format::FIRST, |format| format.min(Format::NEWEST))
+        let tokens = self.seed.catalog.tokens().map(|token| token.format());
+        tokens.fold(self.format.map_or(Format::FIRST, |format| format.min(Format::NEWEST)), Format::max)
     }
 }
 
@@ -89,7 +90,13 @@ impl Backup {
         self.problems.is_empty() && self.doubts.is_empty()
     }
 
-    /// Leaves out the tenants' tokens, any of which may have been revoked since. Returns how many there were.
+    /// Makes it open with the secret that the cluster had by then, since its own may have been thrown away.
+    pub fn take_keyring_of(&mut self, later: &Self) {
+        let keyring = later.files.iter().filter(|(key, _)| key.starts_with(Keyring::FOLDER));
+        self.files.extend(keyring.map(|(key, file)| (key.clone(), *file)));
+    }
+
+    /// Leaves out tenants' and operators' tokens, any of which may have been revoked since. Returns how many there were.
     pub fn drop_tokens(&mut self) -> usize {
         let hashes = Vec::from_iter(self.seed.catalog.tokens().map(|token| token.hash));
         hashes.iter().for_each(|hash| self.seed.catalog.apply(Edit::DeleteToken(*hash)));

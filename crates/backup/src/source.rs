@@ -10,19 +10,23 @@ use std::{
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leasehold_bucket::{Bucket, BucketError, BucketTag, BucketUrl, Buckets, identity::enter};
+use leasehold_bucket::{
+    Bucket, BucketError, BucketTag, BucketUrl, Buckets,
+    identity::{Keyring, enter},
+};
 use leasehold_coordinator::{Saved, Seed, Unread, read_saved};
 use leasehold_model::{
     Env, Epoch, Format, GroupId, Jurisdiction, Kind, NamespaceId, ObjectId, ObjectKey, ShardId,
     catalog::Catalog,
 };
+use leasehold_peer::Secret;
 use leasehold_services::{BodyFile, Layout, StoredKey, partition_ids};
 use leasehold_storage::{
     Archive, Assignment, Fault, Finding, ObjectInfo, Portion, Problems, Roots, unless_down,
 };
 use parking_lot::Mutex;
 
-use crate::{Backup, Repository, backup_files::BackupFiles, patiently};
+use crate::{Backup, Repository, SECRET_CHECK, backup_files::BackupFiles, patiently};
 
 pub struct Source {
     pub(crate) archive: Archive,
@@ -160,6 +164,17 @@ impl Source {
     /// Refuses a control bucket that is older than the nodes' files.
     pub async fn require_current(&self) -> anyhow::Result<()> {
         require_current(&self.archive.later_files().await?)
+    }
+
+    pub(crate) async fn keyring(&self, identity: &Bytes) -> anyhow::Result<Keyring> {
+        let env = Env::system();
+        patiently(|| Keyring::read(&env, &self.control, identity.clone())).await.context(Keyring::FOLDER)
+    }
+
+    /// With no keyring the secret is taken as it is, so that a damaged `identity` hides no other damage.
+    pub(crate) async fn unlock(&self, secret: &Secret) -> anyhow::Result<Secret> {
+        let keyring = self.keyring(&read_file(&self.control, SECRET_CHECK).await.unwrap_or_default()).await?;
+        Ok(if keyring.files().is_empty() { secret.clone() } else { keyring.unlock(secret)? })
     }
 
     pub fn catalog(&self) -> Catalog {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{Bucket, Store};
 use leasehold_model::Env;
@@ -49,8 +49,8 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
     source.buckets.heed_objections();
     source.archive = source.archive.leaving_out_unreachable();
     let secret_check = read_file(&source.control, SECRET_CHECK).await?;
-    let is_right = options.secret.as_ref().is_none_or(|it| it.open(SECRET_CHECK, &secret_check).is_ok());
-    ensure!(is_right, "{} belongs to a cluster with another secret", source.control.url());
+    let keyring = source.keyring(&secret_check).await?;
+    let secret = options.secret.as_ref().map(|it| keyring.unlock(it)).transpose()?;
 
     let repository = Repository { rot: Some(Rot::default()), ..Repository::create(place).await? };
     repository.admit(&Source::fingerprint_of(&source.control).await?).await?;
@@ -71,9 +71,9 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
         earlier.filter(|it| it.is_sound() && it.files.keys().all(|key| shareable.contains_key(key)));
     let since = earlier.as_ref().map(|it| it.number);
     let backup_files = BackupFiles::to_fill(&repository, number, shareable, doubted, progress.clone());
-    backup_files.put(SECRET_CHECK, secret_check).await?;
+    backup_files.put(SECRET_CHECK, secret_check.clone()).await?;
 
-    let mut walk = Walk::new(&source, options.secret.as_ref(), Some(&backup_files), progress);
+    let mut walk = Walk::new(&source, secret.as_ref(), Some(&backup_files), progress);
     if let Some(earlier) = earlier {
         walk.checked = Source::backup(&repository, earlier).archive.checked().await?;
     }
@@ -97,6 +97,11 @@ pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &P
         note().await;
     }
     let problems = walked?;
+    // It is read again, since code that was copied may be under a secret that came into use meanwhile.
+    let later = source.keyring(&secret_check).await?;
+    for (key, content) in keyring.files().iter().chain(later.files()) {
+        backup_files.put(key, content.clone()).await?;
+    }
     let needed = if problems.is_empty() { walk.led_to.into_inner() } else { Default::default() };
     let lineage = lineage.at_end(&source, &needed).await?;
     let mut seed = source.newest.lock().seed.clone();

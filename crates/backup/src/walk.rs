@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use leasehold_bucket::{Bucket, BucketUrl, Store};
 use leasehold_model::{Env, Format, Kind, NamespaceId, ObjectKey, ShardId, catalog::Catalog};
 use leasehold_peer::Secret;
@@ -102,7 +102,8 @@ pub async fn verify(
     progress: &Progress,
 ) -> anyhow::Result<Verified> {
     source.archive = source.archive.checking_copies();
-    let walk = Walk::new(&source, secret, None, progress);
+    let secret = OptionFuture::from(secret.map(|it| source.unlock(it))).await.transpose()?;
+    let walk = Walk::new(&source, secret.as_ref(), None, progress);
     let mut problems = walk.run().await?;
     if let Some(backup_files) = &source.backup_files {
         // A restore needs whole files, even the bytes that no object uses.

@@ -1,5 +1,5 @@
 //! Traffic between a cluster's processes: HTTP/2 over TLS, on which both ends prove that they hold
-//! the cluster's one [`Secret`], and then pass each other's [`Admission`].
+//! the cluster's [`Secret`], and then pass each other's [`Admission`].
 
 mod abortive;
 mod admission;

@@ -77,6 +77,24 @@ async fn another_secret_is_refused_by_name() {
 }
 
 #[tokio::test]
+async fn each_step_of_a_rotation_talks_to_the_next_and_the_last_shuts_the_old_secret_out() {
+    let (old, new) = (new_secret(), new_secret());
+    let both = |own: &Secret, other: &Secret| own.clone().with_other(other.clone()).unwrap();
+    let last = new.inheriting(&new.open("keys", &old.bequeath(&new, "keys")).unwrap());
+    let steps = [old.clone(), both(&old, &new), both(&new, &old), last];
+    for (server_step, server) in steps.iter().enumerate() {
+        let address = echo_server(server).await;
+        for (step, client) in steps.iter().enumerate() {
+            let answer = Peers::new(client, None).call(&address, "hello".into()).await;
+            assert_eq!(answer.is_ok(), step.abs_diff(server_step) <= 1, "from {step} to {server_step}");
+        }
+    }
+    let sealed = old.seal("here", b"kept");
+    assert!(steps.iter().all(|step| step.open("here", &sealed).is_ok()));
+    assert_eq!(steps.map(|step| step.open_presented("here", &sealed).is_ok()), [true, true, true, false]);
+}
+
+#[tokio::test]
 async fn a_client_that_trusts_the_server_but_has_no_certificate_is_refused() {
     let secret = new_secret();
     let address = echo_server(&secret).await;

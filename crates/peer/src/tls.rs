@@ -1,5 +1,5 @@
 //! Mutual TLS from the shared secret alone. Every process derives the same Ed25519 key, presents a
-//! certificate for it, and trusts no other.
+//! certificate for it, and trusts no other. During a rotation it trusts the keys of both secrets.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Credentials;
+use crate::{Credentials, Secret};
 
 const NAME: &str = "peer.leasehold.invalid";
 /// A second name in the certificate of a process that sends a greeting, so that one which doesn't is
@@ -34,16 +34,22 @@ struct Identity {
     roots: Arc<RootCertStore>,
 }
 
-fn identity(Credentials { secret, admission }: &Credentials) -> Identity {
+fn certify(secret: &Secret, greets: bool) -> (CertificateDer<'static>, PrivatePkcs8KeyDer<'static>) {
     let key = PrivatePkcs8KeyDer::from([&PKCS8_PREFIX[..], &secret.derive("peer identity")].concat());
     let pair = rcgen::KeyPair::try_from(&key).expect(WELL_FORMED);
     // It is valid from 1975 to 4096, so a wrong clock can't split the cluster.
-    let names = [NAME].into_iter().chain(admission.as_ref().map(|_| GREETS));
+    let names = [NAME].into_iter().chain(greets.then_some(GREETS));
     let parameters =
         rcgen::CertificateParams::new(Vec::from_iter(names.map(String::from))).expect(WELL_FORMED);
-    let certificate = parameters.self_signed(&pair).expect(WELL_FORMED).der().clone();
+    (parameters.self_signed(&pair).expect(WELL_FORMED).der().clone(), key)
+}
+
+fn identity(Credentials { secret, admission }: &Credentials) -> Identity {
+    let (certificate, key) = certify(secret, admission.is_some());
     let mut roots = RootCertStore::empty();
-    roots.add(certificate.clone()).expect(WELL_FORMED);
+    for accepted in secret.accepted() {
+        roots.add(certify(accepted, false).0).expect(WELL_FORMED);
+    }
     Identity { chain: vec![certificate], key: key.into(), roots: roots.into() }
 }
 

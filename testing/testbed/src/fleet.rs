@@ -119,6 +119,8 @@ pub struct Fleet {
     pub outside: IpAddr,
     /// The `leasehold` that further processes run.
     pub binary: PathBuf,
+    /// The secret of further processes and cluster files.
+    pub secret: &'static str,
     /// The fewest nodes that further coordinators keep each group on.
     pub group_width: u16,
     pub minio: Minio,
@@ -138,6 +140,7 @@ impl Fleet {
             store,
             outside: own_ip(),
             binary: tools::leasehold(),
+            secret: SECRET,
             group_width: group_width_or(1),
             minio,
             scratch: Scratch::default(),
@@ -215,7 +218,7 @@ impl Fleet {
         let mut command = launch.command(&self.binary);
         command.args([role, "--name", launch.name.unwrap_or(name)]).env("LEASEHOLD_BUCKET", self.minio.url());
         command.arg(format!("--peer-listen={peer}")).arg("--announce").arg(log.with_extension("json"));
-        command.envs(self.minio.variables()).env("LEASEHOLD_SECRET", SECRET);
+        command.envs(self.minio.variables()).env("LEASEHOLD_SECRET", self.secret);
         if role == "node" {
             command.args([format!("--listen={address}"), format!("--admin-listen={admin}")]);
             command
@@ -265,7 +268,7 @@ impl Fleet {
             (self.scratch.join("cluster.json"), self.living_nodes().last().expect("a node").admin);
         let mut command = Command::new(&self.binary);
         command.arg("cluster-file").arg(&path).arg(format!("--admin-url=http://{admin}"));
-        assert!(command.env("LEASEHOLD_SECRET", SECRET).status().is_ok_and(|status| status.success()));
+        assert!(command.env("LEASEHOLD_SECRET", self.secret).status().is_ok_and(|status| status.success()));
         path
     }
 

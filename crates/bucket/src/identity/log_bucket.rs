@@ -57,7 +57,7 @@ impl Record for Owner {
 
 /// The control bucket has this file once the log bucket has an owner. What the URL doesn't say about
 /// its store is then as for the control bucket. A log bucket that only 0.2.1 has used has neither.
-fn entry_key(url: &BucketUrl) -> String {
+pub fn entry_key(url: &BucketUrl) -> String {
     format!("{LOG_BUCKETS}{:016x}", xxh3_64(url.to_string().as_bytes()))
 }
 

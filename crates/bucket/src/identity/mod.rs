@@ -7,6 +7,7 @@
 //! | Key | In | Holds |
 //! | --- | --- | --- |
 //! | `identity` | The control bucket | A test of the secret, or the folder of a restored cluster's [`Generation`] |
+//! | `keyring/<number>`, `keyring/<number>-offered` | The control bucket | Former secrets' keys, under a later secret: the [`Keyring`] |
 //! | `anchors/<series>-<0 to 3>` | Any | A rising number, which shows a process that this is still its bucket |
 //! | `anchors/missed-<hash of the bucket's claim>` | An old copy of any | An anchor or a slot that a running process misses there |
 //! | `anchors/accepted` | The control bucket | A line for each time that the operator has gone on with an old copy |
@@ -23,6 +24,7 @@ mod claims;
 mod entrance;
 mod generation;
 mod guard;
+mod keyring;
 mod log_bucket;
 mod manner;
 mod mark;
@@ -39,8 +41,9 @@ pub(crate) use entrance::Entrance;
 pub use entrance::{enter, enter_by};
 pub use generation::Generation;
 pub(crate) use guard::Guarded;
+pub use keyring::Keyring;
 use leasehold_model::record::Record;
-pub use log_bucket::{claim, is_log_bucket};
+pub use log_bucket::{claim, entry_key, is_log_bucket};
 pub use manner::{Hint, after_refusal, ahead_of_looks, on_answer, with_proof};
 pub use mark::Mark;
 pub use note::{LastSlot, Note, Saves, accept_copy};
@@ -48,7 +51,7 @@ pub use series::Anchors;
 
 use crate::{Bucket, BucketError};
 
-/// Nothing, encrypted under the cluster's secret. Every control bucket has it.
+/// Nothing, encrypted under the cluster's first secret. Every control bucket has it.
 pub const SECRET_CHECK: &str = "identity";
 const ANCHORS: &str = "anchors/";
 const CLUSTER: &str = "cluster";

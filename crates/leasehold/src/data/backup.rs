@@ -120,6 +120,7 @@ pub async fn restore(
     let dropped = if keep_tokens { 0 } else { backup.drop_tokens() };
     let later = newest_after(&repository, backup.number).await?;
     let stopped = later.as_ref().map_or_else(Vec::new, |later| backup.suspend_stopped_tenants(later));
+    later.iter().for_each(|later| backup.take_keyring_of(later));
     let known_until = time(later.as_ref().unwrap_or(&backup).started_ms);
     let (number, size, taken) = (backup.number, megabytes(backup.size()), time(backup.started_ms));
     let work = leasehold_backup::restore(&repository, backup, to.create()?, accept_damage, &progress);
@@ -143,16 +144,21 @@ pub async fn restore(
     println!(
         "Tenants are as they were at {taken}. Delete or suspend again any that have been since {known_until}."
     );
-    println!("Restored backup {number}, {size}. Start a cluster on {} with the original's secret.", to.0);
+    println!(
+        "Restored backup {number}, {size}. Start a cluster on {} with the original's secret, as of {known_until}.",
+        to.0
+    );
     Ok(())
 }
 
 /// A damaged record may be the very reason for restoring an older backup, so it is passed over.
-async fn newest_after(repository: &Repository, number: u64) -> anyhow::Result<Option<Backup>> {
+pub(super) async fn newest_after(repository: &Repository, number: u64) -> anyhow::Result<Option<Backup>> {
     for later in repository.numbers().await?.into_iter().rev().filter(|later| *later > number) {
         match repository.backup(Some(later)).await {
             Ok(backup) => return Ok(Some(backup)),
-            Err(error) => eprintln!("Backup {later} can't say which tenants were deleted: {error:#}"),
+            Err(error) => eprintln!(
+                "Backup {later} can't say which tenants were deleted, or which secret is in use: {error:#}"
+            ),
         }
     }
     Ok(None)

@@ -7,7 +7,7 @@ use leasehold_backup::{Backup, Repository, Source};
 use leasehold_bucket::{Bucket, BucketUrl};
 use leasehold_peer::Secret;
 
-use crate::process::parse_secret;
+use crate::process::parse_secrets;
 
 /// A bucket's URL, or a folder's path.
 #[derive(Clone)]
@@ -47,7 +47,10 @@ impl Place {
     }
 
     pub async fn source(&self, number: Option<u64>) -> anyhow::Result<Source> {
-        let (repository, backup) = self.backup(number).await?;
+        let (repository, mut backup) = self.backup(number).await?;
+        if let Some(later) = super::backup::newest_after(&repository, backup.number).await? {
+            backup.take_keyring_of(&later);
+        }
         Ok(Source::backup(&repository, backup))
     }
 }
@@ -79,10 +82,13 @@ pub struct OptionalSecret {
     /// The cluster's secret, without which code is only checked to be there
     #[arg(long, env = "LEASEHOLD_SECRET", hide_env_values = true)]
     secret: Option<String>,
+    /// A second secret, while the cluster's is being rotated
+    #[arg(long, env = "LEASEHOLD_OTHER_SECRET", hide_env_values = true)]
+    other_secret: Option<String>,
 }
 
 impl OptionalSecret {
     pub fn parse(&self) -> anyhow::Result<Option<Secret>> {
-        self.secret.as_deref().map(parse_secret).transpose()
+        self.secret.as_deref().map(|own| parse_secrets(own, self.other_secret.as_deref())).transpose()
     }
 }

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use leasehold_bucket::{
     Bucket, BucketUrl, Buckets, first_answer, hedged,
-    identity::{Generation, IdentityError, SECRET_CHECK, claim, enter_by, first_writer_wins, is_log_bucket},
-    probe,
+    identity::{
+        Generation, IdentityError, Keyring, SECRET_CHECK, claim, enter_by, first_writer_wins, is_log_bucket,
+    },
+    persist, probe,
 };
 use leasehold_coordinator::{check_format, read_saved};
 use leasehold_model::{Env, Format};
@@ -21,8 +23,8 @@ const LOOK_FOR_ANOTHER_EVERY: Duration = Duration::from_secs(2);
 /// Tells the program to start again from its beginning.
 pub static START_OVER: Notify = Notify::const_new();
 
-/// Returns the cluster's files, and founds one if the bucket has none.
-pub async fn enter(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Result<Bucket> {
+/// Returns the cluster's files and the secret that opens them all. It founds a cluster if the bucket has none.
+pub async fn enter(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Result<(Bucket, Secret)> {
     let url = bucket.url();
     anyhow::ensure!(!hedged(env, 0, || is_log_bucket(bucket)).await?, "{url} is a cluster's log bucket");
     let test = async |files: &Bucket, generation: Generation| {
@@ -42,12 +44,19 @@ pub async fn enter(env: &Env, bucket: &Bucket, secret: &Secret) -> anyhow::Resul
     let generation = Generation::named_in(&identity);
     let files = enter_by(env, bucket, identity.clone());
     tokio::spawn(watch_for_another(env.clone(), bucket.clone(), files.clone(), identity, secret.clone()));
-    anyhow::ensure!(
-        secret.open(SECRET_CHECK, &test(&files, generation).await?).is_ok(),
-        "{url} belongs to a cluster with another secret (or its file `{SECRET_CHECK}` is damaged)"
-    );
+    let check = test(&files, generation).await?;
+    let keyring = persist(env, || Keyring::read(env, &files, check.clone())).await?;
+    let secret = keyring.unlock(secret)?;
     check_format(env, &files, Format::NEWEST).await?;
-    Ok(files)
+    // Releases before 0.6.0 know of no keyring, so only the format can keep it from starting with the old secret.
+    anyhow::ensure!(
+        !keyring.is_new_to(&secret) || check_format(env, &files, Format::V0_5).await.is_err(),
+        "a secret can be rotated only in a cluster that has reached format {}; start without \
+         LEASEHOLD_OTHER_SECRET until `leasehold status` shows that",
+        Format::V0_6
+    );
+    keyring.advance(env, &secret).await?;
+    Ok((files, secret))
 }
 
 /// A bucket that is empty for a while looks like a new one, so a process that starts then founds a cluster there. Until that
@@ -58,8 +67,8 @@ async fn watch_for_another(env: Env, bucket: Bucket, files: Bucket, identity: By
         env.sleep(LOOK_FOR_ANOTHER_EVERY).await;
         if let Ok(found) = first_answer(&env, 0, || bucket.get(SECRET_CHECK)).await
             && found != identity
-            && (secret.open(SECRET_CHECK, &found).is_ok()
-                || Generation::named_in(&found) != Generation::default())
+            && (Generation::named_in(&found) != Generation::default()
+                || Keyring::read(&env, &bucket, found).await.is_ok_and(|it| it.unlock(&secret).is_ok()))
             && buckets.has_nothing_to_lose()
         {
             tracing::warn!(bucket = %bucket.url(), "the bucket holds another cluster now; starting over, to join that");

@@ -81,6 +81,8 @@ impl FormatTime for Named {
 
 pub fn start_logging(name: &str, filter: &str, format: LogFormat) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(filter).with_context(|| format!("{filter:?} is not a log filter"))?;
+    // It logs each request that it refuses as an error, and at lower levels their credentials.
+    let filter = filter.add_directive("s3s=off".parse()?);
     std::thread::Builder::new().spawn(write_lines)?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Queue);
     match format {

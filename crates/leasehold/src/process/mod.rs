@@ -44,6 +44,9 @@ pub struct Settings {
     /// The cluster's shared secret; prefer the variable or the file, since flags are public
     #[arg(long, env = "LEASEHOLD_SECRET", hide_env_values = true)]
     secret: String,
+    /// A second secret to accept, while the cluster's is being rotated
+    #[arg(long, env = "LEASEHOLD_OTHER_SECRET", hide_env_values = true)]
+    other_secret: Option<String>,
     /// Where to hear other nodes and coordinators; port 0 lets the system choose
     #[arg(long, env = "LEASEHOLD_PEER_LISTEN", value_name = "ADDRESS", default_value = "0.0.0.0:0")]
     peer_listen: SocketAddr,
@@ -118,10 +121,11 @@ impl Settings {
             None => bound.to_string(),
         };
 
-        let (env, secret, bucket) = (Env::system(), parse_secret(&self.secret)?, self.bucket.open()?);
+        let secret = parse_secrets(&self.secret, self.other_secret.as_deref())?;
+        let (env, bucket) = (Env::system(), self.bucket.open()?);
         probe(&env, &bucket).await?;
         let address = address.as_str().into();
-        let bucket = identity::enter(&env, &bucket, &secret).await?;
+        let (bucket, secret) = identity::enter(&env, &bucket, &secret).await?;
         if let Some(data) = data {
             note::recall_and_keep(&env, &Buckets::new(bucket.clone()), data).await;
         }
@@ -145,6 +149,13 @@ impl Settings {
 /// Not a clap parser, because clap would print the rejected value.
 pub fn parse_secret(text: &str) -> anyhow::Result<Secret> {
     Ok(text.parse()?)
+}
+
+/// A blank `other` is none, as a file of variables has it between rotations.
+pub fn parse_secrets(own: &str, other: Option<&str>) -> anyhow::Result<Secret> {
+    let own = parse_secret(own)?;
+    let Some(other) = other.filter(|text| !text.trim().is_empty()) else { return Ok(own) };
+    other.parse::<Secret>().and_then(|other| own.with_other(other)).context("LEASEHOLD_OTHER_SECRET")
 }
 
 pub fn listen(address: SocketAddr, purpose: &str) -> anyhow::Result<TcpListener> {
