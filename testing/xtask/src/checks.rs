@@ -68,6 +68,7 @@ pub fn lint() -> Result<()> {
     let mut clippy = cargo("clippy --quiet --workspace --all-targets --all-features -- -D warnings");
     clippy.env("CARGO_TARGET_DIR", this_program()?.with_file_name("../lint"));
     let mut linters = vec![cargo("fmt --all --check"), clippy, node_tool("oxlint", ["--deny-warnings"])?];
+    linters.push(node_tool("dockerfile-utils", ["lint", "packaging/Dockerfile"])?);
     for project in find(Path::new("."), &["tsconfig.json", "jsconfig.json"])? {
         linters.push(node_tool("tsc", ["--project", &project.to_string_lossy()])?);
     }
