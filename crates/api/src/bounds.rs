@@ -82,18 +82,23 @@ pub async fn within_share(State(api): State<Api>, request: Request, next: Next) 
     }
 }
 
-/// Keeps a share of memory until the last byte of a response's body has been written or dropped.
-pub fn keeping(share: Share, response: Response) -> Response {
-    struct Piece {
+/// Keeps a share of memory until the last part of `bytes` has been dropped.
+pub fn holding(bytes: Bytes, share: impl Send + 'static) -> Bytes {
+    struct Piece<S> {
         bytes: Bytes,
-        _share: Arc<Share>,
+        _share: S,
     }
-    impl AsRef<[u8]> for Piece {
+    impl<S> AsRef<[u8]> for Piece<S> {
         fn as_ref(&self) -> &[u8] {
             &self.bytes
         }
     }
+    Bytes::from_owner(Piece { bytes, _share: share })
+}
+
+/// Keeps a share of memory until the last byte of a response's body has been written or dropped.
+pub fn keeping(share: Share, response: Response) -> Response {
     let share = Arc::new(share);
-    let keep = move |bytes| Bytes::from_owner(Piece { bytes, _share: share.clone() });
+    let keep = move |bytes| holding(bytes, share.clone());
     response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&keep))))
 }

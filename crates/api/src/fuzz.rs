@@ -18,6 +18,7 @@ use crate::{
     history::History,
     routes,
     service::Offers,
+    source_maps::SourceMaps,
 };
 
 /// The parts of an upload's metadata that are more than plain fields.
@@ -53,5 +54,11 @@ pub fn route(input: &[u8]) {
 pub fn history(input: &[u8]) {
     if let Ok(history) = History::decode(&wrap(History::MAGIC, input)) {
         history.deployed().count();
+    }
+}
+
+pub fn source_maps(input: &[u8]) {
+    if let Ok(maps) = SourceMaps::decode(&wrap(SourceMaps::MAGIC, input)) {
+        maps.apply(&mut ["at f (my app.js:2:9)".into(), String::from_utf8_lossy(input).into()]);
     }
 }

@@ -278,6 +278,7 @@ impl Api {
             .format()
             .require(history.format(), "replacing a version that is lost with its history")
             .map_err(ApiError::unavailable)?;
+        function.previews = function.previews.map(|_| crate::functions::previews::of(&history));
         let name = format!("{}-{:016x}", draft.catalog.revision(draft.tenant), self.env.random());
         function.history = Some(name);
         // A version with no share stays, for requests that ask for it by name.

@@ -4,8 +4,10 @@
 //! its token decides, and every name or id in it is looked up within that tenant. A change is one
 //! catalog transaction, and is answered once every node has applied it.
 
+mod access;
 mod account;
 mod assets;
+mod audit;
 mod auth;
 mod bounds;
 mod change;
@@ -16,14 +18,17 @@ mod functions;
 pub mod fuzz;
 mod graphql;
 mod history;
+mod logs;
 mod resources;
 mod routes;
 mod sales;
 pub mod service;
 mod silence;
+mod source_maps;
 mod sweep;
 mod tail;
 mod tenants;
+mod tokens;
 mod warnings;
 
 use std::{collections::HashMap, ops::Deref, sync::Arc};
@@ -39,6 +44,7 @@ use futures::future::BoxFuture;
 use http::{Method, Uri};
 use leasehold_assets::Assets;
 use leasehold_bucket::Bucket;
+use leasehold_logbook::Logbook;
 use leasehold_member::Member;
 use leasehold_model::{Env, GroupId, LoadingLru, Shares, TenantId};
 use leasehold_peer::{Peers, Secret};
@@ -46,13 +52,19 @@ use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
 
 pub use crate::{
+    audit::{AuditEntry, AuditQuery, AuditTrail},
     auth::{require_operator, require_scraper},
-    client::{Client, ClientError},
+    client::{Client, ClientError, Holder},
     envelope::{ApiError, Reply, ok},
     functions::ignored::LATER_ANNOTATION,
     history::{History, key as history_key},
     sales::SaleInfo,
-    tenants::{Grant, NewToken, TenantChange, TenantInfo, TokenInfo, domains::parse_base_domain},
+    tenants::{
+        Grant, TenantChange, TenantInfo,
+        domains::parse_base_domain,
+        regions::{TenantMove, Whereabouts},
+    },
+    tokens::{NewToken, TokenInfo, TokenTerms},
 };
 use crate::{
     change::Turns,
@@ -72,7 +84,10 @@ pub struct Parts {
     pub member: Member,
     /// The control bucket.
     pub bucket: Bucket,
+    /// The same, for small files that must not wait for a leader.
+    pub unpaced_bucket: Bucket,
     pub runtimes: Runtimes,
+    pub logbook: Arc<Logbook>,
     pub offers: Offers,
     /// The services'.
     pub routes: Routes,
@@ -94,6 +109,7 @@ pub struct Api {
     answers: Shares,
     /// By key. A history file never changes.
     histories: Arc<LoadingLru<String, Arc<History>, ApiError>>,
+    open_pages: audit::OpenPages,
 }
 
 impl Deref for Api {
@@ -111,16 +127,17 @@ impl Api {
             parts: parts.into(),
             turns: Arc::default(),
             answers: Shares::new(bounds::ANSWER_BYTES),
+            open_pages: audit::OpenPages::default(),
             histories: Arc::new(LoadingLru::new(CACHED_HISTORIES * HISTORY_BYTES, |_| HISTORY_BYTES)),
         };
         api.env.spawn(api.clone().sweep_forever());
         api
     }
 
-    /// For the admin port: `/client/v4`, and the services' other paths.
+    /// For the admin port: `/client/v4`, and the services' other paths. It goes behind [`Self::guard`].
     pub fn router(&self) -> Router {
         let once_caught_up = from_fn_with_state(self.clone(), once_caught_up);
-        let endpoints = (endpoints(&self.secret, self.routes.clone())
+        let endpoints = (endpoints(self.routes.clone())
             .route_layer(from_fn_with_state(self.clone(), warnings::gather)))
         .route_layer(from_fn_with_state(self.clone(), bounds::within_share))
         .route_layer(once_caught_up.clone());
@@ -138,17 +155,21 @@ impl Api {
     }
 }
 
-fn endpoints(secret: &Secret, services: Routes) -> Router<Api> {
+fn endpoints(services: Routes) -> Router<Api> {
     let within_account = (functions::router())
         .merge(assets::router())
+        .merge(audit::account_router())
+        .merge(logs::router())
         .merge(services.account)
         .merge(routes::router())
         .merge(sales::router())
         .merge(tail::router());
+    let for_operator =
+        tenants::router().merge(tokens::router()).merge(audit::operator_router()).merge(services.operator);
     (account::router())
         .nest("/accounts/{account}", within_account)
-        .nest("/operator", require_operator(secret, tenants::router().merge(services.operator)))
-        .merge(require_operator(secret, Router::new().route("/accounts", post(tenants::create_account))))
+        .nest("/operator", require_operator(for_operator))
+        .merge(require_operator(Router::new().route("/accounts", post(tenants::create_account))))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
 }

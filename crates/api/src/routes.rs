@@ -121,6 +121,14 @@ async fn replace(call: &Call, wanted: &[Wanted], custom_domain: bool, take_over:
             .map(|wanted| parse(&wanted.pattern, &call.base_domain, function.id, custom_domain))
             .collect::<Result<_>>()?;
         check_granted(draft, &routes)?;
+        for Route { host, .. } in routes.iter().filter(|_| custom_domain) {
+            if let Some(holder) = draft.catalog.resource_at(host) {
+                return Err(ApiError::conflict(
+                    10020,
+                    format!("{host} belongs to the bucket {:?}", holder.name),
+                ));
+            }
+        }
         let (before, kept) = (draft.catalog.clone(), BTreeSet::from_iter(&routes));
         for old in own(&before, function.id, custom_domain).filter(|old| !kept.contains(old)) {
             draft.push(deletion(old));

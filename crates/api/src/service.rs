@@ -9,19 +9,21 @@ use leasehold_model::{
     service::{PlatformBinding, Settings},
 };
 use leasehold_runtime::config::Wiring;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
 use crate::{Api, envelope::unquoted};
 pub use crate::{
+    access::function::require_whole_tenant,
+    audit::{Act, Failed, note, note_sql, save_entry},
     auth::{Call, Caller, Ticket},
-    bounds::keeping,
+    bounds::{holding, keeping},
     change::Draft,
     envelope::{ApiError, Json, Reply, Result, ensure, ok, time, uuid},
     functions::users_of,
     graphql::Resolver,
     resources::{Described, NewResource, refuse_jurisdiction},
-    tenants::named as tenant_named,
+    tenants::{domains::parse_hosts, named as tenant_named},
 };
 
 pub(crate) const MAX_NAME_BYTES: usize = 256;
@@ -86,6 +88,12 @@ pub struct Wanted {
     /// Whether the upload warns that it does nothing until the operator names a collector.
     pub needs_collector: bool,
     pub defined: Option<Defined>,
+}
+
+/// The settings of a binding that reaches one part of its resource. A token for one function can't turn it to another.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct OnePart {
+    pub part: String,
 }
 
 /// For a resource that is part of a function, as a workflow is. That function's own upload creates it.

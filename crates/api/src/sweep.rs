@@ -21,21 +21,29 @@ use crate::{
     assets::Uploading,
     auth::Ticket,
     envelope::{ApiError, DAMAGED, Result},
-    history,
+    history, source_maps,
 };
 
 const INTERVAL: Duration = Duration::from_secs(600);
+/// One node lists the whole record, about once an hour.
+const ROUNDS_BETWEEN_AUDIT_SWEEPS: u64 = 6;
 
 impl Api {
     /// Each node looks after its share of the tenants, and skips those that haven't changed.
     pub(crate) async fn sweep_forever(self) {
         let mut clean_at = HashMap::new();
-        loop {
+        for round in 1_u64.. {
             self.env.sleep(self.env.jitter(INTERVAL)).await;
             let (catalog, nodes) = (self.member.catalog(), self.member.nodes());
             let Some(place) = nodes.iter().position(|node| node.address == *self.member.address()) else {
                 continue;
             };
+            if place == 0
+                && round % ROUNDS_BETWEEN_AUDIT_SWEEPS == 0
+                && let Err(error) = self.sweep_audit(None).await
+            {
+                tracing::warn!(%error, "the audit record's clean-up is put off");
+            }
             for tenant in catalog.tenant_ids().skip(place).step_by(nodes.len()).collect::<Vec<_>>() {
                 let revision = catalog.revision(tenant);
                 if clean_at.get(&tenant) != Some(&revision) && self.sweep(tenant).await {
@@ -59,6 +67,9 @@ impl Api {
                 Err(error) if error.code == DAMAGED => damage = Err(error),
                 other => other?,
             }
+        }
+        if self.member.catalog().has_deleted_tenant(tenant) {
+            self.sweep_audit(Some(tenant)).await?;
         }
         damage.and(self.sweep_assets(tenant).await)
     }
@@ -100,6 +111,7 @@ impl Api {
         for version in &old.versions {
             if current.versions.iter().all(|kept| kept.id != version.id) {
                 self.runtimes.versions().delete(version.id).await.map_err(ApiError::unavailable)?;
+                self.store(|| self.bucket.delete(vec![source_maps::key(version.id)])).await?;
             }
         }
         self.store(|| self.bucket.delete(vec![key.to_owned()])).await

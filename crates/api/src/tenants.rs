@@ -1,6 +1,8 @@
-//! The operator's endpoints, under `/client/v4/operator`: tenants, their limits and their tokens.
+//! The operator's endpoints, under `/client/v4/operator`: tenants and their limits.
 
 pub mod domains;
+mod networks;
+pub mod regions;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,31 +11,34 @@ use axum::{
     extract::{Path, State},
     routing::{delete, get, post, put},
 };
-use leasehold_control::ChooseError;
+use http::Extensions;
 use leasehold_model::{
-    Digest, FunctionId, GroupId, NamespaceId, TenantId,
-    catalog::{Catalog, Edit, Hosts, Limits, Route, Tenant, Token, Transaction},
+    Format, FunctionId, GroupId, NamespaceId, TenantId,
+    catalog::{Catalog, Edit, Hosts, Limits, Route, Tenant, Transaction},
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
     Api,
-    auth::{DeployGrant, hash},
-    envelope::{ApiError, Json, Reply, Result, check_name, ensure, ok, time},
+    auth::Identity,
+    envelope::{ApiError, Json, Reply, Result, check_name, ensure, ok},
     functions,
+    tokens::{self, NewToken},
 };
-
-pub const TOKEN_PREFIX: &str = "lh_";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TenantInfo {
     pub id: TenantId,
     pub name: String,
     pub group: GroupId,
+    /// A node of 0.5.0 doesn't say.
+    pub region: Option<String>,
     pub suspended: bool,
     pub limits: Limits,
     pub functions: usize,
+    #[serde(default)]
+    pub is_over_quota: bool,
 }
 
 /// What is left out stays as it is.
@@ -41,23 +46,8 @@ pub struct TenantInfo {
 #[serde(default, deny_unknown_fields)]
 pub struct TenantChange {
     pub suspended: Option<bool>,
-    /// By the names of the fields of [`Limits`].
+    /// By the names of the fields of [`Limits`]. A `storage_mb` of 0 removes the quota.
     pub limits: BTreeMap<String, u32>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct TokenInfo {
-    /// The start of the token's hash.
-    pub id: String,
-    pub created_on: String,
-}
-
-/// The only time that a token is shown.
-#[derive(Serialize, Deserialize)]
-pub struct NewToken {
-    pub id: String,
-    pub account_id: TenantId,
-    pub token: String,
 }
 
 /// A token for one run of Wrangler.
@@ -73,13 +63,13 @@ pub fn router() -> Router<Api> {
     Router::new()
         .route("/tenants", get(list).post(create))
         .route("/tenants/{tenant}", get(show).patch(update).delete(remove))
-        .route("/tenants/{tenant}/tokens", get(tokens).post(create_token))
-        .route("/tenants/{tenant}/tokens/{token}", delete(revoke_token))
         .route("/tenants/{tenant}/grants", post(grant))
         .route("/tenants/{tenant}/fallback/{function}", put(set_fallback))
         .route("/tenants/{tenant}/sweep", post(sweep))
         .route("/strays/{namespace}", delete(erase_stray))
         .merge(domains::router())
+        .merge(networks::router())
+        .merge(regions::router())
 }
 
 pub fn named(catalog: &Catalog, name: &str) -> Result<Arc<Tenant>> {
@@ -87,21 +77,31 @@ pub fn named(catalog: &Catalog, name: &str) -> Result<Arc<Tenant>> {
         .ok_or_else(|| ApiError::missing(1003, format!("there is no tenant {name:?}")))
 }
 
-fn describe(catalog: &Catalog, tenant: &Tenant) -> TenantInfo {
-    let Tenant { id, name, group, suspended, limits, .. } = tenant.clone();
-    TenantInfo { id, name, group, suspended, limits, functions: catalog.functions_of(id).count() }
+fn describe(api: &Api, catalog: &Catalog, tenant: &Tenant) -> TenantInfo {
+    let Tenant { id, name, group, suspended, limits, is_over_quota, .. } = tenant.clone();
+    let region = api.member.home(group);
+    TenantInfo {
+        id,
+        name,
+        group,
+        region,
+        suspended,
+        limits,
+        is_over_quota,
+        functions: catalog.functions_of(id).count(),
+    }
 }
 
 async fn list(State(api): State<Api>) -> Reply {
     let catalog = api.member.catalog();
-    let mut tenants: Vec<_> = catalog.tenants().map(|tenant| describe(&catalog, tenant)).collect();
+    let mut tenants: Vec<_> = catalog.tenants().map(|tenant| describe(&api, &catalog, tenant)).collect();
     tenants.sort_by(|a, b| a.name.cmp(&b.name));
     ok(tenants)
 }
 
 async fn show(State(api): State<Api>, Path(name): Path<String>) -> Reply {
     let catalog = api.member.catalog();
-    ok(describe(&catalog, &*named(&catalog, &name)?))
+    ok(describe(&api, &catalog, &*named(&catalog, &name)?))
 }
 
 #[derive(Deserialize)]
@@ -109,17 +109,6 @@ async fn show(State(api): State<Api>, Path(name): Path<String>) -> Reply {
 pub struct NewTenant {
     name: String,
     region: Option<String>,
-}
-
-fn mint(api: &Api, tenant: TenantId) -> (Edit, NewToken) {
-    let token = format!("{TOKEN_PREFIX}{}", hex::encode(api.env.random_bytes::<24>()));
-    let stored = Token { hash: hash(&token), tenant, created_ms: api.env.wall_ms() };
-    let shown = NewToken { id: token_id(stored.hash), account_id: tenant, token };
-    (Edit::PutToken(stored), shown)
-}
-
-pub fn token_id(hash: Digest) -> String {
-    hex::encode(&hash.0[..8])
 }
 
 /// Cloudflare's form of [`create`], which shows no token.
@@ -137,12 +126,9 @@ async fn add(api: &Api, new: &NewTenant) -> Result<NewToken> {
     ensure(named(&api.member.catalog(), &new.name).is_err(), || {
         ApiError::conflict(10020, format!("the tenant {:?} exists already", new.name))
     })?;
-    let group = api.member.choose_group(new.region.as_deref()).await.map_err(|error| match error {
-        ChooseError::Unavailable => ApiError::unavailable(error),
-        _ => ApiError::invalid(error),
-    })?;
+    let group = api.member.choose_group(new.region.as_deref()).await.map_err(regions::refusal)?;
     let tenant = Tenant::new(TenantId::random(&api.env), &new.name, group);
-    let (put_token, token) = mint(api, tenant.id);
+    let (put_token, token) = tokens::mint(api, tenant.id, None);
     let change = api.edit(tenant.id, |draft| {
         draft.push(Edit::PutTenant(tenant.clone()));
         draft.push(put_token.clone());
@@ -153,10 +139,18 @@ async fn add(api: &Api, new: &NewTenant) -> Result<NewToken> {
     Ok(token)
 }
 
-async fn update(State(api): State<Api>, Path(name): Path<String>, Json(change): Json<TenantChange>) -> Reply {
+async fn update(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Json(mut change): Json<TenantChange>,
+) -> Reply {
     let id = named(&api.member.catalog(), &name)?.id;
     if change.limits.contains_key("sale_rate") {
         crate::sales::require_format(&api)?;
+    }
+    let quota = change.limits.remove("storage_mb");
+    if quota.is_some() {
+        api.member.format().require(Format::V0_6, "a storage quota").map_err(ApiError::invalid)?;
     }
     let change = api.edit(id, |draft| {
         let mut tenant = Tenant::clone(&*named(&draft.catalog, &id.to_string())?);
@@ -168,17 +162,18 @@ async fn update(State(api): State<Api>, Path(name): Path<String>, Json(change): 
             })? = json!(value);
         }
         tenant.limits = serde_json::from_value(limits).map_err(ApiError::invalid)?;
+        if let Some(mb) = quota {
+            // A higher one counts as enough until the next measurement.
+            tenant.is_over_quota &= mb > 0 && Some(mb) <= tenant.limits.storage_mb;
+            tenant.limits.storage_mb = (mb > 0).then_some(mb);
+        }
         tenant.suspended = change.suspended.unwrap_or(tenant.suspended);
         draft.push(Edit::PutTenant(tenant.clone()));
-        Ok(describe(&draft.catalog, &tenant))
+        Ok(describe(&api, &draft.catalog, &tenant))
     });
     let tenant = change.await?;
     tracing::info!(tenant = tenant.name, suspended = tenant.suspended, limits = ?tenant.limits, "tenant changed");
     ok(tenant)
-}
-
-fn tokens_of(catalog: &Catalog, tenant: TenantId) -> impl Iterator<Item = &Token> {
-    catalog.tokens().filter(move |token| token.tenant == tenant)
 }
 
 async fn remove(State(api): State<Api>, Path(name): Path<String>) -> Reply {
@@ -187,13 +182,13 @@ async fn remove(State(api): State<Api>, Path(name): Path<String>) -> Reply {
         let before = draft.catalog.clone();
         before.namespaces_of(id).for_each(|namespace| draft.push(Edit::DeleteNamespace(namespace.id)));
         before.functions_of(id).for_each(|function| functions::remove(api.offers, draft, function));
-        tokens_of(&before, id).for_each(|token| draft.push(Edit::DeleteToken(token.hash)));
+        tokens::of(&before, id).for_each(|token| draft.push(Edit::DeleteToken(token.hash)));
         draft.push(Edit::DeleteTenant(id));
         Ok(())
     });
     change.await?;
     tracing::info!(tenant = name, "tenant deleted");
-    api.env.clone().spawn(async move { _ = api.sweep(id).await });
+    api.env.clone().spawn(async move { _ = tokio::join!(api.sweep(id), api.logbook.sweep(Some(id))) });
     ok(())
 }
 
@@ -219,42 +214,10 @@ async fn erase_stray(State(api): State<Api>, Path(id): Path<String>) -> Reply {
     ok(())
 }
 
-async fn tokens(State(api): State<Api>, Path(name): Path<String>) -> Reply {
-    let catalog = api.member.catalog();
-    let mut tokens: Vec<_> = tokens_of(&catalog, named(&catalog, &name)?.id).collect();
-    tokens.sort_by_key(|token| token.created_ms);
-    ok(Vec::from_iter(
-        tokens.iter().map(|token| TokenInfo { id: token_id(token.hash), created_on: time(token.created_ms) }),
-    ))
-}
-
-async fn create_token(State(api): State<Api>, Path(name): Path<String>) -> Reply {
-    let id = named(&api.member.catalog(), &name)?.id;
-    let change = api.edit(id, |draft| {
-        let (edit, token) = mint(&api, id);
-        draft.push(edit);
-        Ok(token)
-    });
-    ok(change.await?)
-}
-
-async fn revoke_token(State(api): State<Api>, Path((name, token)): Path<(String, String)>) -> Reply {
-    let id = named(&api.member.catalog(), &name)?.id;
-    let change = api.edit(id, |draft| {
-        let found = tokens_of(&draft.catalog, id)
-            .find(|stored| token_id(stored.hash) == token)
-            .map(|stored| stored.hash);
-        let missing = || ApiError::missing(1003, format!("the tenant {name:?} has no token with that id"));
-        draft.push(Edit::DeleteToken(found.ok_or_else(missing)?));
-        Ok(())
-    });
-    ok(change.await?)
-}
-
-async fn grant(State(api): State<Api>, Path(name): Path<String>) -> Reply {
+async fn grant(State(api): State<Api>, Path(name): Path<String>, extensions: Extensions) -> Reply {
     let tenant = named(&api.member.catalog(), &name)?;
     let domain = format!("{}.{}", tenant.name, api.base_domain);
-    let token = api.issue(&DeployGrant(tenant.id), api.full_life::<DeployGrant>());
+    let token = api.deploy_grant(Identity::of(&extensions)?, tenant.id);
     ok(Grant { account_id: tenant.id, token, domain })
 }
 

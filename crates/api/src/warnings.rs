@@ -23,7 +23,7 @@ const MOST_NAMED: usize = 16;
 const LONGEST_NAME_BYTES: usize = 100;
 
 /// Fields that Wrangler's config knows by another name.
-const IN_CONFIG: [(&str, &str); 2] = [("cache_options", "cache"), ("previews_enabled", "preview_urls")];
+const IN_CONFIG: [(&str, &str); 1] = [("cache_options", "cache")];
 
 tokio::task_local! {
     static NO_EFFECT: Mutex<BTreeSet<String>>;
@@ -33,7 +33,8 @@ tokio::task_local! {
 fn is_harmless(path: &str, value: &Value) -> bool {
     match path {
         // Hosts are granted by the operator, so there are no zones, DNS records or scopes.
-        "zone_id" | "zone_name" | "origins.zone_id" | "origins.zone_name" | "override_scope" => true,
+        "zone_id" | "zone_name" | "origins.zone_id" | "origins.zone_name" => true,
+        "override_scope" | "override_existing_dns_record" => true,
         // Wrangler sends them unasked, for Cloudflare's dashboard.
         "package_dependencies" => true,
         "operationName" => true,

@@ -123,3 +123,8 @@ impl Assets {
 
 #[cfg(test)]
 mod tests;
+
+/// Where all of a tenant's files are.
+pub fn folder_of_tenant(tenant: TenantId) -> String {
+    format!("assets/{tenant}/")
+}

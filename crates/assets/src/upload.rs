@@ -265,7 +265,7 @@ impl Assets {
             let started_ms = parts.next()?.split('-').next()?.parse().ok()?;
             Some(Stored { key, function, started_ms })
         };
-        Ok(self.list(&format!("assets/{tenant}/")).await?.filter_map(parse).collect())
+        Ok(self.list(&crate::folder_of_tenant(tenant)).await?.filter_map(parse).collect())
     }
 
     /// The keys that must stay for a manifest to be served, its own included.

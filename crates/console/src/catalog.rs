@@ -20,6 +20,7 @@ pub async fn tenants(State(console): State<Console>) -> Reply {
             "name": tenant.name,
             "group": tenant.group,
             "suspended": tenant.suspended,
+            "is_over_quota": tenant.is_over_quota,
             "functions": catalog.functions_of(tenant.id).count(),
         })
     });

@@ -25,7 +25,7 @@ use leasehold_bucket::Buckets;
 use leasehold_member::Member;
 use leasehold_model::Env;
 use leasehold_objects::Objects;
-use leasehold_peer::{Peers, Secret};
+use leasehold_peer::Peers;
 use leasehold_runtime::Runtimes;
 use parking_lot::Mutex;
 
@@ -48,6 +48,7 @@ pub struct Parts {
     pub runtimes: Runtimes,
     pub objects: Objects,
     pub data_dir: PathBuf,
+    pub certificates: Option<leasehold_certificates::Watch>,
     /// This process's metrics, in Prometheus's text format.
     pub metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
@@ -83,7 +84,7 @@ impl Console {
     }
 
     /// For the admin port. The pages hold no data, and all that they fetch needs the operator's token.
-    pub fn router(&self, secret: &Secret) -> Router {
+    pub fn router(&self) -> Router {
         let data = Router::new()
             .route("/client/v4/operator/status", get(overview::status))
             .route("/client/v4/operator/awaited/{coordinator}", delete(overview::declare_dead))
@@ -96,7 +97,7 @@ impl Console {
             .route("/client/v4/operator/roster/{role}/{name}", delete(roster::forget))
             .route("/client/v4/operator/objects/{namespace}/{id}", get(locate::in_cluster))
             .route("/client/v4/operator/checkup", get(checkup::of_cluster));
-        require_operator(secret, data).with_state(self.clone()).merge(pages::router())
+        require_operator(data).with_state(self.clone()).merge(pages::router())
     }
 
     /// For the peer port.

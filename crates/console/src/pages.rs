@@ -20,11 +20,14 @@ const FILES: &[(&str, &str)] = &files![
     "events.js",
     "feed.js",
     "health.js",
+    "logs.html",
+    "logs.js",
     "main.js",
     "nodes.js",
     "plot.js",
     "shards.js",
-    "tables.js"
+    "tables.js",
+    "usage.js"
 ];
 
 pub fn router() -> Router {

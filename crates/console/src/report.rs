@@ -50,6 +50,7 @@ impl Console {
         for name in ["leasehold_node_deposed_total", "leasehold_object_open_failures_total"] {
             metrics::counter!(name).increment(0);
         }
+        metrics::gauge!("leasehold_certificate_troubles").increment(0);
         loop {
             // On the second, so that different nodes' samples cover the same time.
             self.env.sleep(Duration::from_millis(1000 - self.env.wall_ms() % 1000)).await;

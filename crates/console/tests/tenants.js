@@ -31,5 +31,9 @@ await inConsole(async ({ page, see, shoot, signIn, settings: { token } }) => {
   const versions = await page.locator("#history code").allTextContents();
   assert.equal(new Set(versions).size, 3);
   await see('#deployments tr[data-name="zulu/broken"]', versions[0]);
+  await see("#usage-summary", "of zulu");
+  await see("#usage tbody tr:first-child td:nth-child(2)", /^[1-9]/);
+  await page.getByLabel("Period of usage").selectOption("This month");
+  await see("#usage tbody tr:first-child td:first-child", /^\d{4}-\d\d-\d\d 00:00$/);
   await shoot("failing-tenant");
 });

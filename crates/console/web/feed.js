@@ -12,13 +12,16 @@ export function signOut(refusal) {
 }
 
 /** @param {string} path */
-export async function ask(path, method = "GET") {
+export const ask = (path, method = "GET") => askApi(`operator/${path}`, method);
+
+/** @param {string} path */
+export async function askApi(path, method = "GET", patienceMs = PATIENCE_MS) {
   const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token") ?? "")}` };
-  const signal = AbortSignal.timeout(PATIENCE_MS);
-  const response = await fetch(`../client/v4/operator/${path}`, { method, headers, signal }).catch(() => {
+  const signal = AbortSignal.timeout(patienceMs);
+  const response = await fetch(`../client/v4/${path}`, { method, headers, signal }).catch(() => {
     throw new Error("this node does not answer");
   });
-  if (response.status === 401) signOut("That is not the operator's token.");
+  if (response.status === 401) signOut(path.startsWith("operator/") ? "That is not the operator's token." : "That token is not accepted.");
   const { result, errors } = await response.json().catch(() => ({}));
   if (!response.ok || result === undefined) throw new Error(errors?.[0]?.message ?? `the node answered ${response.status}`);
   return result;
@@ -33,6 +36,7 @@ export class Feed {
   /** When the next answer was due to be asked for. */
   #askedAt = 0;
   #run = 0;
+  patienceMs = PATIENCE_MS;
 
   /**
    * @param {() => string | undefined} path
@@ -71,7 +75,7 @@ export class Feed {
     while (run === this.#run) {
       const path = document.hidden ? undefined : this.path();
       if (path) {
-        const outcome = await ask(path).catch((error) => error);
+        const outcome = await askApi(`operator/${path}`, "GET", this.patienceMs).catch((error) => error);
         if (run !== this.#run) return;
         this.#askedAt = performance.now() + this.pauseMs;
         this.error = outcome instanceof Error ? outcome.message : undefined;

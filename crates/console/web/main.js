@@ -8,6 +8,7 @@ import { colourOf, processesOf, showNodes } from "./nodes.js";
 import { plottedThrough, showPlots } from "./plot.js";
 import { showShards, spotlight } from "./shards.js";
 import { showDeployments, showFunctions, showHistory, showHottest, showTenants } from "./tables.js";
+import { followUsage, showUsage } from "./usage.js";
 
 /** @type {Status | undefined} The last that a coordinator gave. */
 let lastStatus;
@@ -62,6 +63,7 @@ function showTables() {
   showFunctions(figures, chosen.tenant, chosen.function);
   showDeployments(deployments, tenants.value ?? [], chosen.tenant, chosen.function);
   showHistory(history, chosen.function);
+  showUsage();
 }
 
 /** @param {Event} event */
@@ -73,6 +75,7 @@ function chooseTenant(event) {
   if (!name) return;
   chosen.tenant = name === chosen.tenant ? undefined : name;
   deployments.restart();
+  followUsage(chosen.tenant);
   showTables();
 }
 
@@ -110,6 +113,8 @@ function open() {
     });
   }
   for (const feed of [cluster, figures, roster, outages, tenants, deployments, history]) feed.restart();
+  byId("usage-period").addEventListener("input", () => followUsage(chosen.tenant));
+  followUsage(undefined);
   setInterval(showCondition, 500);
   setInterval(showTables, 2000);
   showTables();

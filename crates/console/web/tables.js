@@ -113,7 +113,11 @@ export function showTenants(feed, figures, chosen) {
     [
       "Tenant",
       "fill",
-      ({ name, suspended }) => [element("button", "", name), " ", suspended ? element("span", "pill warn", "suspended") : ""],
+      ({ name, suspended, is_over_quota }) => [
+        element("button", "", name),
+        " ",
+        suspended || is_over_quota ? element("span", "pill warn", suspended ? "suspended" : "over quota") : "",
+      ],
     ],
     ["Group", "number quiet", (tenant) => String(tenant.group)],
     ["Functions", "number", (tenant) => count(tenant.functions)],

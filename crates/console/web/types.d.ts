@@ -115,7 +115,23 @@ interface Tenant {
   name: string;
   group: number;
   suspended: boolean;
+  is_over_quota?: boolean;
   functions: number;
+}
+
+interface UsageRow {
+  from: string;
+  tenant: string;
+  requests: number;
+  cpu_microseconds: number;
+  egress_bytes: number;
+  operations: Record<string, number>;
+  stored_bytes: Record<string, number>;
+}
+
+interface UsageReport {
+  rows: UsageRow[];
+  damaged: string[];
 }
 
 interface Deployment {

@@ -8,10 +8,12 @@ use axum::{body::Body, response::IntoResponse};
 use http::{Request, Response, header::UPGRADE};
 use leasehold_assets::Routed;
 use leasehold_control::Node;
+use leasehold_logbook::Ray;
 
 use crate::{
     Ingress,
     admission::Lane,
+    client::RAY,
     homes::{Rate, detours},
     listener::Place,
     refusal::Refusal,
@@ -94,10 +96,21 @@ impl Ingress {
             };
             Ok(match routed {
                 Routed::Served(response) => response,
-                Routed::Function(request) => match self.runtimes.book_at(depth, tenant, version).await {
-                    Ok(booking) => booking.fetch(request).await.into_response(),
-                    Err(error) => error.into_response(),
-                },
+                Routed::Function(request) => {
+                    let ray = request.headers().get(RAY).and_then(|it| it.to_str().ok()?.parse::<Ray>().ok());
+                    let answer = match self.runtimes.book_at(depth, tenant, version).await {
+                        Ok(booking) => booking.fetch(request).await,
+                        Err(error) => Err(error),
+                    };
+                    match (&answer, ray) {
+                        (Ok(response), Some(ray)) if response.status().as_u16() >= 500 => {
+                            self.logbook.note_failure(tenant.id, ray);
+                        }
+                        (Err(error), Some(ray)) => self.logbook.explain(&code, ray, error),
+                        _ => {}
+                    }
+                    answer.into_response()
+                }
             })
         });
         if let Some(start) = self.runtimes.replacement(function, version).filter(|_| depth == 0) {

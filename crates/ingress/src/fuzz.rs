@@ -31,7 +31,7 @@ pub fn request(input: &[u8]) {
     let locator = Locator::new(true, &[], &[]).expect("there is no database to read");
     let identifier = ClientIdentifier::new(vec!["10.0.0.0/8".parse().expect("a network")], locator, "east");
     let connection = Connection { peer: [10, 0, 0, 1].into(), tls: None };
-    if limits::enforce(&mut request).is_ok()
+    if limits::check_head(&request).is_ok()
         && identifier.introduce(connection, HeaderValue::from_static("ray"), &mut request).is_ok()
     {
         let _ = resolve(&catalog(), "localhost", false, request.uri(), request.headers());

@@ -2,7 +2,6 @@
 //! its assets if it can be, and otherwise run here or on a node where the function is warm.
 
 mod admission;
-mod certificates;
 mod cf;
 mod client;
 mod dispatch;
@@ -30,14 +29,17 @@ use std::sync::{
 };
 
 use axum::{body::Body, response::IntoResponse};
-pub use certificates::{CertificateError, Tls};
-use http::{HeaderValue, Request, Response, Version};
+use http::{HeaderValue, Request, Response, StatusCode, Version, header::UPGRADE};
 pub use ipnet::IpNet;
+use leasehold_api::Api;
 use leasehold_assets::Assets;
+use leasehold_certificates::Acme;
+use leasehold_logbook::Logbook;
 use leasehold_member::Member;
 use leasehold_peer::Peers;
 use leasehold_runtime::{MOST_FUNCTIONS, Runtimes, hops_left, marked_depth};
-use leasehold_services::KvWrites;
+use leasehold_services::Services;
+use leasehold_streams::Counted;
 pub use listener::{Connection, Listeners};
 pub use location::{DatabaseError, Locator, SiteField};
 pub use processors::Processors;
@@ -60,12 +62,16 @@ pub struct Parts {
     pub peers: Peers,
     pub runtimes: Runtimes,
     pub assets: Assets,
-    pub kv_writes: KvWrites,
+    pub logbook: Arc<Logbook>,
+    pub services: Services,
+    /// For services' own hosts, through which tenants may change the catalog.
+    pub api: Api,
     /// Functions answer at `<function>.<tenant>.<base domain>`.
     pub base_domain: String,
     /// Clients whose `X-Forwarded-For` and `X-Forwarded-Proto` are believed.
     pub trusted_proxies: Vec<IpNet>,
     pub locator: Locator,
+    pub acme: Option<Acme>,
     /// Under `leasehold dev`, a client on the same machine reaches private functions too.
     pub is_dev: bool,
 }
@@ -74,8 +80,12 @@ pub struct Ingress {
     member: Member,
     runtimes: Runtimes,
     assets: Assets,
+    logbook: Arc<Logbook>,
+    services: Services,
+    api: Api,
     base_domain: String,
     is_dev: bool,
+    acme: Option<Acme>,
     identifier: ClientIdentifier,
     admission: Admission,
     homes: Homes,
@@ -101,10 +111,14 @@ impl Ingress {
             member: parts.member,
             runtimes: parts.runtimes,
             assets: parts.assets,
+            logbook: parts.logbook,
             base_domain: parts.base_domain.to_ascii_lowercase(),
             is_dev: parts.is_dev,
+            acme: parts.acme,
             homes: Homes::default(),
-            forwarder: Forwarder::new(parts.peers, parts.kv_writes),
+            forwarder: Forwarder::new(parts.peers, parts.services.kv_writes()),
+            services: parts.services,
+            api: parts.api,
             forwarded: TaskTracker::new(),
             has_drained: AtomicBool::new(false),
             latency: metrics::histogram!("leasehold_request_seconds"),
@@ -119,15 +133,22 @@ impl Ingress {
         mut request: Request<Body>,
     ) -> Response<Body> {
         let mut tally = Tally::begin(&self.member);
-        let id = format!("{:016x}", rand::random::<u64>());
+        let own_ray = self.logbook.new_ray();
+        let id = own_ray.to_string();
         let mut ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
         // It never repeats, and would only push other headers out of HTTP/2's table.
         ray.set_sensitive(true);
-        let mut attempt = None;
+        let (mut attempt, mut visit) = (None, None);
         let (protocol, is_write) = (request.version(), !request.method().is_safe());
-        let accepted = Accepted::by(request.headers());
+        let mut accepted = Some(Accepted::by(request.headers()));
+        let may_upgrade = request.headers().contains_key(UPGRADE);
+        let place =
+            may_upgrade.then(|| request.extensions().get::<Arc<listener::Place>>().cloned()).flatten();
         let answer = async {
-            let overrun = limits::enforce(&mut request)?;
+            limits::check_head(&request)?;
+            if let Some(answer) = self.acme.as_ref().and_then(|acme| acme.answer(request.uri().path())) {
+                return Ok(answer.into_response());
+            }
             let hops_left = hops_left(request.headers());
             if hops_left == Some(0) {
                 return Err(Refusal::Loop);
@@ -140,10 +161,16 @@ impl Ingress {
             let whose = || match find().ok()? {
                 Destination::Function(target) => Some(target.tenant.id),
                 Destination::Origin(tenant, _) => Some(tenant),
+                Destination::Site(site) => Some(site.tenant.id),
             };
             self.member.check_up_to_date(whose).await.map_err(|_| Refusal::OutOfDate)?;
-            let response = match find()? {
+            let destination = find()?;
+            let is_site = matches!(destination, Destination::Site(_));
+            let overrun =
+                limits::limit_body(&mut request, if is_site { usize::MAX } else { limits::MAX_BODY_BYTES })?;
+            let response = match destination {
                 Destination::Function(mut target) => {
+                    visit = Some(self.logbook.visit(target.function, target.version, own_ray, &request));
                     target.depth =
                         mark.filter(|(of, _)| *of == target.function).map_or(0, |(_, depth)| depth);
                     if target.depth >= MOST_FUNCTIONS {
@@ -161,16 +188,29 @@ impl Ingress {
                         .inspect_err(|error| tracing::debug!(%error, "an origin failed"))
                         .or(Err(Refusal::OriginLost))
                 }
+                Destination::Site(site) => {
+                    tally.tenant = Some(site.tenant.clone());
+                    accepted.take_if(|_| site.is_api);
+                    listener::Place::claim(&mut request, site.tenant.id)?;
+                    Ok(Box::pin(self.services.visit(&self.api, site, request)).await)
+                }
             };
             if overrun.happened() { Err(Refusal::BodyTooLarge) } else { response }
         };
         let answer = answer.instrument(tracing::info_span!("request", id)).await;
         let refusal = answer.as_ref().err().copied();
         let mut response = answer.unwrap_or_else(IntoResponse::into_response);
-        accepted.apply(&mut response);
+        if let Some(accepted) = accepted {
+            accepted.apply(&mut response);
+        }
         response.headers_mut().insert(RAY, ray);
         if protocol == Version::HTTP_2 && refusal.is_none() {
             limits::drop_if_unread(&mut response);
+        }
+        if let Some(tenant) = &tally.tenant
+            && !matches!(refusal, Some(Refusal::Overloaded { .. } | Refusal::TooManyConnections))
+        {
+            count_use(leasehold_model::Tally::of(tenant.id), place, &mut response);
         }
 
         let (status, took) = (response.status().as_u16(), tally.start.elapsed());
@@ -180,6 +220,9 @@ impl Ingress {
             (_, 500..) => "error",
             _ => "ok",
         });
+        if let Some(visit) = visit {
+            visit.answered(status, refusal.as_ref().map(|it| it as _), tally.outcome == Some("shed"));
+        }
         if let (Some("ok"), Some(attempt)) = (tally.outcome, attempt) {
             attempt.answered(&self.member);
         }
@@ -200,6 +243,21 @@ impl Ingress {
             self.forwarded.wait().await;
             // The last bytes are on their way, and an exit could reset their connection.
             tokio::time::sleep(forward::LONGEST_TRUST).await;
+        }
+    }
+}
+
+fn count_use(
+    tally: &'static leasehold_model::Tally,
+    place: Option<Arc<listener::Place>>,
+    response: &mut Response<Body>,
+) {
+    tally.add_request();
+    match place.filter(|_| response.status() == StatusCode::SWITCHING_PROTOCOLS) {
+        Some(place) => _ = place.socket_tally.set(tally),
+        None => {
+            let body = std::mem::take(response.body_mut());
+            *response.body_mut() = Body::new(Counted(body, &tally.egress_bytes));
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::refusal::Refusal;
 
 pub(crate) const MAX_URL_BYTES: usize = 16 * 1024;
 pub(crate) const MAX_HEADER_BYTES: usize = 128 * 1024;
-const MAX_BODY_BYTES: usize = 100 * 1024 * 1024;
+pub(crate) const MAX_BODY_BYTES: usize = 100 * 1024 * 1024;
 const BODY_PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Says whether a body of unstated length has run past the limit.
@@ -31,7 +31,7 @@ impl Overrun {
     }
 }
 
-pub(crate) fn enforce(request: &mut Request<Body>) -> Result<Overrun, Refusal> {
+pub(crate) fn check_head(request: &Request<Body>) -> Result<(), Refusal> {
     if request.uri().path_and_query().is_some_and(|url| url.as_str().len() > MAX_URL_BYTES) {
         return Err(Refusal::UrlTooLong);
     }
@@ -39,7 +39,11 @@ pub(crate) fn enforce(request: &mut Request<Body>) -> Result<Overrun, Refusal> {
     if headers.sum::<usize>() > MAX_HEADER_BYTES {
         return Err(Refusal::HeadersTooLarge);
     }
-    if request.body().size_hint().lower() > MAX_BODY_BYTES as u64 {
+    Ok(())
+}
+
+pub(crate) fn limit_body(request: &mut Request<Body>, most_bytes: usize) -> Result<Overrun, Refusal> {
+    if request.body().size_hint().lower() > most_bytes as u64 {
         return Err(Refusal::BodyTooLarge);
     }
     if request.body().is_end_stream() {
@@ -48,7 +52,7 @@ pub(crate) fn enforce(request: &mut Request<Body>) -> Result<Overrun, Refusal> {
     let overran = Arc::new(AtomicBool::new(false));
     let noted = overran.clone();
     let body = TimeoutBody::new(BODY_PAUSE_TIMEOUT, std::mem::take(request.body_mut()));
-    *request.body_mut() = Body::new(Limited::new(body, MAX_BODY_BYTES).map_err(move |error| {
+    *request.body_mut() = Body::new(Limited::new(body, most_bytes).map_err(move |error| {
         noted.store(error.is::<LengthLimitError>(), Ordering::Relaxed);
         error
     }));

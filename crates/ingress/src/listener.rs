@@ -3,7 +3,15 @@
 //! Each counts for the tenant that it last asked for, and no tenant may have them all.
 //! One that has asked for no tenant gives way when the node is at its bound.
 
-use std::{collections::BTreeMap, convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    io,
+    net::IpAddr,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::body::Body;
 use futures::FutureExt;
@@ -14,7 +22,9 @@ use hyper_util::{
     server::conn::auto,
 };
 use leasehold_annex::{Held, Purpose, Turn, afford};
-use leasehold_model::{Share, Shares, TenantId};
+use leasehold_certificates::Tls;
+use leasehold_model::{Share, Shares, Tally, TenantId};
+use leasehold_streams::{Counted, Counter};
 use leasehold_tasks::Executor;
 use parking_lot::Mutex;
 use tokio::{
@@ -27,7 +37,6 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Tls,
     limits::{MAX_HEADER_BYTES, MAX_URL_BYTES},
     refusal::Refusal,
 };
@@ -63,6 +72,14 @@ pub(crate) struct Place {
     share: Mutex<Option<(TenantId, Share)>>,
     strays: Strays,
     arrival: Arrival,
+    /// Its tenant's, once it has become a WebSocket. Until then one connection may carry many tenants' answers.
+    pub socket_tally: OnceLock<&'static Tally>,
+}
+
+impl Counter for Place {
+    fn count(&self, bytes: usize) {
+        self.socket_tally.get().inspect(|tally| (&tally.egress_bytes).count(bytes));
+    }
 }
 
 type Arrival = (Instant, u64);
@@ -158,7 +175,17 @@ impl Listeners {
         let (shares, strays) = (self.shares.clone(), self.strays.clone());
         let (arrival, displaced) = ((Instant::now(), number), CancellationToken::new());
         strays.0.lock().insert(arrival, displaced.clone());
-        (Arc::new(Place { _permit, shares, share: Mutex::default(), strays, arrival }), displaced)
+        (
+            Arc::new(Place {
+                _permit,
+                shares,
+                share: Mutex::default(),
+                strays,
+                arrival,
+                socket_tally: OnceLock::new(),
+            }),
+            displaced,
+        )
     }
 
     /// Serves `listener` in the background. At the bound, clients wait in the kernel's backlog.
@@ -220,7 +247,7 @@ impl Listeners {
             Some(turn) => turn.hold(stream, Purpose::Lasting).await?,
             None => Held::from(stream),
         };
-        let stream = stream.with(place.clone());
+        let stream = Counted(stream.with(place.clone()), place.clone());
         let handle = move |connection, mut request: Request<Body>| {
             request.extensions_mut().insert(place.clone());
             handle(connection, request)

@@ -4,6 +4,7 @@
 #[macro_use]
 mod output;
 
+mod audit;
 mod cluster_file;
 mod config_file;
 mod coordinator;
@@ -12,12 +13,16 @@ mod declare_dead;
 mod deploy;
 mod dev;
 mod doctor;
+mod logs;
+mod moment;
 mod node;
 mod process;
 mod sale;
 mod status;
 mod table;
 mod tenant;
+mod tokens;
+mod usage;
 
 use std::{process::ExitCode, time::Duration};
 
@@ -58,6 +63,14 @@ enum Command {
     DeclareDead(declare_dead::Arguments),
     /// Manage tenants, their limits and their tokens
     Tenant(tenant::Arguments),
+    /// Give other operators tokens of their own, list them, or revoke them
+    Operator(tokens::OperatorArguments),
+    /// Search functions' requests, console lines and exceptions
+    Logs(logs::Arguments),
+    /// Show what tenants have used: requests, CPU time, operations, storage and egress
+    Usage(usage::Arguments),
+    /// Show who changed or deleted what
+    Audit(audit::Arguments),
     /// Announce, list or cancel sales, for which the cluster spreads and warms a function beforehand
     Sale(sale::Arguments),
     /// Check the objects, bodies, code and assets in a bucket or a backup; no cluster need be running
@@ -98,6 +111,10 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Doctor(arguments) => doctor::run(arguments).await,
         Command::DeclareDead(arguments) => declare_dead::run(arguments).await,
         Command::Tenant(arguments) => tenant::run(arguments).await,
+        Command::Operator(arguments) => tokens::run_for_operator(arguments).await,
+        Command::Logs(arguments) => logs::run(arguments).await,
+        Command::Usage(arguments) => usage::run(arguments).await,
+        Command::Audit(arguments) => audit::run(arguments).await,
         Command::Sale(arguments) => sale::run(arguments).await,
         Command::Verify(arguments) => data::verify::run(arguments).await,
         Command::Backup(arguments) => data::backup::take(arguments).await,

@@ -77,7 +77,7 @@ pub async fn run(Arguments { action, tenant, json, cluster }: Arguments) -> Resu
 }
 
 /// The API, and the tenant's id.
-async fn account(cluster: &Target, tenant: Option<String>) -> Result<(Client, String)> {
+pub async fn account(cluster: &Target, tenant: Option<String>) -> Result<(Client, String)> {
     if cluster.is_given() || tenant.is_some() {
         let api = cluster.read()?.client()?;
         let name = tenant.as_deref().unwrap_or(leasehold_api::DEV_TENANT);

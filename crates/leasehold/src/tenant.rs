@@ -1,12 +1,14 @@
 //! `leasehold tenant`: tenants, their limits, domains and tokens.
 
-use anyhow::{Context, Result};
+mod moving;
+
+use anyhow::Result;
 use axum::http::Method;
 use clap::Subcommand;
 use leasehold_api::{Client, NewToken, TenantChange, TenantInfo};
 use serde_json::Value;
 
-use crate::{cluster_file::Target, table};
+use crate::{cluster_file::Target, table, tokens};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,6 +36,8 @@ enum Action {
     Suspend { name: String },
     /// Serve a suspended tenant again
     Resume { name: String },
+    /// Move a tenant to another region, while it serves
+    Move(moving::Arguments),
     /// Delete a tenant with all its functions and data, for good
     Delete { name: String },
     /// Show a tenant's limits, after setting any that are given
@@ -54,15 +58,21 @@ enum Action {
         /// Requests a second that it may announce for one time
         #[arg(long)]
         sale_rate: Option<u32>,
+        /// Megabytes that it may store, or 'none' for no quota
+        #[arg(long, value_parser = quota)]
+        storage_mb: Option<u32>,
     },
     /// Delete a tenant's unused code and assets now; asset uploads in progress must start again
     Sweep { name: String },
     /// Create, list or revoke a tenant's tokens
     #[command(subcommand)]
-    Token(TokenAction),
+    Token(tokens::TenantAction),
     /// Grant, list or revoke the hosts on which a tenant may have routes
     #[command(subcommand)]
     Domain(DomainAction),
+    /// Grant, list or revoke the private networks that a tenant may reach, such as 10.0.0.5 or 10.1.0.0/16
+    #[command(subcommand)]
+    Network(GrantAction),
     /// Grant, list or revoke the Workers AI models that a tenant may run, such as '@cf/meta/*' or '*'
     #[command(subcommand)]
     Ai(GrantAction),
@@ -103,16 +113,6 @@ enum DomainAction {
     Revoke { tenant: String, hosts: String },
 }
 
-#[derive(Subcommand)]
-enum TokenAction {
-    /// Create another token, and print the variables that Wrangler needs
-    Create { tenant: String },
-    /// List a tenant's tokens by id
-    List { tenant: String },
-    /// Revoke a token, given its id or the token itself
-    Revoke { tenant: String, token: String },
-}
-
 pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
     let cluster = cluster.read()?;
     let api = cluster.client()?;
@@ -124,34 +124,31 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
         Action::List { json: false } => print_tenants(api.tenants().await?),
         Action::Suspend { name } => set_suspended(&api, &name, true).await?,
         Action::Resume { name } => set_suspended(&api, &name, false).await?,
+        Action::Move(arguments) => moving::run(&api, arguments).await?,
         Action::Delete { name } => {
             api.delete_tenant(&name).await?;
             println!("Deleted {name}");
         }
-        Action::Limits { name, functions, concurrent_requests, cpu_ms, memory_mb, sale_rate } => {
+        Action::Limits { name, functions, concurrent_requests, cpu_ms, memory_mb, sale_rate, storage_mb } => {
             let given = [
                 ("functions", functions),
                 ("concurrent_requests", concurrent_requests),
                 ("cpu_ms", cpu_ms),
                 ("memory_mb", memory_mb),
                 ("sale_rate", sale_rate),
+                ("storage_mb", storage_mb),
             ];
             let limits =
                 given.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect();
-            print_tenants(vec![api.change_tenant(&name, &TenantChange { suspended: None, limits }).await?]);
+            let change = TenantChange { suspended: None, limits };
+            print_tenants(vec![match change.limits.is_empty() {
+                true => api.get(&["tenants", &name]).await?,
+                false => api.change_tenant(&name, &change).await?,
+            }]);
         }
         Action::Sweep { name } => api.sweep(&name).await?,
-        Action::Token(TokenAction::Create { tenant }) => {
-            print_variables(&cluster.api_url, &api.create_token(&tenant).await?);
-        }
-        Action::Token(TokenAction::List { tenant }) => {
-            let tokens = api.tokens(&tenant).await?;
-            table::print(["ID", "CREATED"], tokens.into_iter().map(|token| [token.id, token.created_on]));
-        }
-        Action::Token(TokenAction::Revoke { tenant, token }) => {
-            api.revoke_token(&tenant, &token).await.context("nothing was revoked")?;
-            println!("Revoked");
-        }
+        Action::Token(action) => tokens::run_for_tenant(&cluster, action).await?,
+        Action::Network(action) => change_grants(&api, "networks", action).await?,
         Action::Ai(action) => change_grants(&api, "ai", action).await?,
         Action::Email(action) => change_grants(&api, "email", action).await?,
         Action::Domain(DomainAction::Grant { tenant, hosts, origin }) => {
@@ -175,6 +172,12 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The API takes 0 for none, which on a command line could as well mean no room.
+fn quota(text: &str) -> Result<u32, &'static str> {
+    let megabytes = if text == "none" { Some(0) } else { text.parse().ok().filter(|mb| *mb > 0) };
+    megabytes.ok_or("give a whole number of megabytes above zero, or 'none'")
 }
 
 async fn change_grants(api: &Client, service: &str, action: GrantAction) -> Result<()> {
@@ -204,7 +207,7 @@ async fn set_suspended(api: &Client, name: &str, suspended: bool) -> Result<()> 
 }
 
 /// Standard output gets only what a shell can evaluate.
-fn print_variables(api_url: &str, NewToken { id, account_id, token }: &NewToken) {
+pub fn print_variables(api_url: &str, NewToken { id, account_id, token }: &NewToken) {
     eprintln!("The token's id is {id}. The token itself can't be shown again.");
     let plain = api_url.chars().all(|c| c.is_ascii_alphanumeric() || "-._:/".contains(c));
     let api_url = if plain { api_url.to_owned() } else { format!("'{}'", api_url.replace('\'', r"'\''")) };
@@ -216,20 +219,38 @@ fn print_variables(api_url: &str, NewToken { id, account_id, token }: &NewToken)
 }
 
 fn print_tenants(tenants: Vec<TenantInfo>) {
-    let row = |TenantInfo { id, name, suspended, limits, functions, .. }| {
+    let row = |TenantInfo { id, name, region, suspended, limits, functions, is_over_quota, .. }| {
+        let state = match (suspended, is_over_quota) {
+            (true, _) => "suspended",
+            (false, true) => "over quota",
+            (false, false) => "active",
+        };
         [
             name,
             id.to_string(),
-            if suspended { "suspended" } else { "active" }.to_owned(),
+            state.to_owned(),
             format!("{functions} of {}", limits.functions),
             limits.concurrent_requests.to_string(),
             limits.cpu_ms.to_string(),
             limits.memory_mb.to_string(),
             limits.sale_rate.to_string(),
+            limits.storage_mb.map_or("none".into(), |mb| mb.to_string()),
+            region.unwrap_or_default(),
         ]
     };
     table::print(
-        ["NAME", "ACCOUNT ID", "STATE", "FUNCTIONS", "REQUESTS", "CPU MS", "MEMORY MB", "SALE RATE"],
+        [
+            "NAME",
+            "ACCOUNT ID",
+            "STATE",
+            "FUNCTIONS",
+            "REQUESTS",
+            "CPU MS",
+            "MEMORY MB",
+            "SALE RATE",
+            "STORAGE MB",
+            "REGION",
+        ],
         tenants.into_iter().map(row),
     );
 }

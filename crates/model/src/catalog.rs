@@ -5,11 +5,13 @@ mod deleted;
 mod hosts;
 mod namespaces;
 mod paths;
+mod previews;
 mod records;
 mod routes;
 mod sales;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::{borrow::Cow, sync::Arc};
 
@@ -20,14 +22,16 @@ use self::{deleted::Deleted, namespaces::Namespaces, routes::Routes};
 pub use self::{
     hosts::{Domain, Domains, Hosts, MAX_HOST_BYTES},
     paths::respelt,
-    records::{Detail, Function, Limits, Namespace, Tenant, Token},
+    records::{Detail, Function, Limits, Namespace, Tenant},
     routes::{Route, Scheme},
     sales::Sale,
+    tokens::{Need, Terms, Token},
 };
 use crate::{
     Digest, FunctionId, Kind, NamespaceId, TenantId,
     version::{Binding, Version},
 };
+pub use previews::Preview;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Edit {
@@ -93,6 +97,15 @@ impl Catalog {
         self.tenants.values()
     }
 
+    pub fn is_over_quota(&self, tenant: TenantId) -> bool {
+        self.tenant(tenant).is_some_and(|tenant| tenant.is_over_quota)
+    }
+
+    /// Whether a quota keeps these objects from growing. A resource's side table may, since exports go through it.
+    pub fn refuses_growth(&self, kind: Kind, namespace: NamespaceId) -> bool {
+        self.namespace(namespace).is_some_and(|it| it.detail.kind() == kind && self.is_over_quota(it.tenant))
+    }
+
     pub fn function(&self, id: FunctionId) -> Option<&Arc<Function>> {
         self.functions.get(&id)
     }
@@ -127,7 +140,7 @@ impl Catalog {
 
     /// Release 0.4.0 kept this record too, though none of deleted namespaces.
     pub fn has_deleted_tenant(&self, id: TenantId) -> bool {
-        self.revision(id) > 0 && self.tenant(id).is_none()
+        self.revision(id) > 0 && self.tenant(id).is_none() && id != TenantId::OPERATORS
     }
 
     pub fn deleted_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = NamespaceId> {
@@ -158,6 +171,21 @@ impl Catalog {
         name: &str,
     ) -> impl Iterator<Item = &Arc<Namespace>> + use<'_> {
         self.namespaces.called(tenant, name)
+    }
+
+    /// The resource that is served at a host. Its tenant must have been granted that by name, so no two tenants
+    /// compete for one, and it stops with the grant.
+    pub fn resource_at(&self, host: &str) -> Option<&Arc<Namespace>> {
+        let is_granted = |tenant: &Arc<Tenant>| self.domains_of(tenant).include(Hosts(host));
+        self.namespaces.at_host(host).find(|it| self.tenant(it.tenant).is_some_and(is_granted))
+    }
+
+    /// The hosts at which a tenant's resources are served.
+    pub fn hosts_served_for(&self, tenant: TenantId) -> impl Iterator<Item = &str> {
+        let hosts = self.namespaces_of(tenant).filter_map(|it| it.detail.resource()).flat_map(|it| &it.hosts);
+        hosts
+            .map(String::as_str)
+            .filter(move |host| self.resource_at(host).is_some_and(|it| it.tenant == tenant))
     }
 
     /// A function's classes, and the resources that run it.
@@ -232,8 +260,19 @@ impl Catalog {
         self.routes.find(scheme, host, path)
     }
 
+    /// The route that guards what a bucket would serve for a path. A bucket decodes every escape, and cares for
+    /// neither the query nor the scheme, so none of these may lead past it.
+    pub fn route_over_key(&self, host: &str, path: &str) -> Option<&Arc<Route>> {
+        self.routes.over_key(host, path)
+    }
+
     pub fn token(&self, hash: &Digest) -> Option<&Token> {
         self.tokens.get(hash)
+    }
+
+    pub fn token_with_id(&self, id: &str) -> Option<&Token> {
+        let least: Digest = format!("{id:0<64}").parse().ok()?;
+        self.tokens.range(least..).next().map(|(_, token)| token).filter(|token| token.id() == id)
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = &Token> {

@@ -78,7 +78,7 @@ impl Machine for System {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        leasehold_tasks::spawn_own(task);
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {

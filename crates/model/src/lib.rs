@@ -4,6 +4,7 @@
 
 mod cache;
 pub mod catalog;
+pub mod dispatch;
 mod env;
 mod flaws;
 mod format;
@@ -16,6 +17,7 @@ mod recent;
 pub mod record;
 pub mod service;
 mod shares;
+mod tally;
 mod transport;
 pub mod version;
 
@@ -31,4 +33,5 @@ pub use placement::{GroupId, Jurisdiction, ObjectKey, ShardId};
 pub use recent::Recent;
 pub use service::Kind;
 pub use shares::{Share, Shares, room_in_share};
+pub use tally::{Counts, Tally};
 pub use transport::{Address, CallError, Transport};

@@ -53,6 +53,10 @@ impl Settings {
         Self(serde_json::to_string(value).expect("settings are plain data").into())
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn read<T: DeserializeOwned>(&self) -> Option<T> {
         serde_json::from_str(&self.0).ok()
     }
@@ -67,13 +71,15 @@ pub struct ResourceDetail {
     pub alias: Option<String>,
     /// The function that it runs, such as a queue's consumer.
     pub function: Option<FunctionId>,
+    /// Where it is served. See [`Catalog::resource_at`](crate::catalog::Catalog::resource_at).
+    pub hosts: Vec<String>,
     /// The catalog is not encrypted, so a secret among these must be sealed.
     pub settings: Settings,
 }
 
 impl ResourceDetail {
     pub fn new(kind: Kind) -> Self {
-        Self { kind, alias: None, function: None, settings: Settings::default() }
+        Self { kind, alias: None, function: None, hosts: Vec::new(), settings: Settings::default() }
     }
 }
 

@@ -11,17 +11,20 @@ mod clock;
 mod countdowns;
 mod cron;
 mod d1;
+mod dispatch;
 mod email;
 #[doc(hidden)]
 pub mod fuzz;
 mod grants;
 mod hyperdrive;
 mod kv;
+mod loader;
 mod parts;
 mod queue;
 mod r2;
 mod rate_limit;
 mod revert;
+mod secrets_store;
 mod service;
 mod started;
 mod table;
@@ -34,7 +37,7 @@ use std::sync::{Arc, LazyLock};
 
 use leasehold_api::service::{Offer, Offers};
 use leasehold_model::{
-    FunctionId, Kind, VersionId,
+    FunctionId, Kind, Tally, VersionId,
     catalog::{Catalog, Namespace, Tenant},
     version::Version,
 };
@@ -46,10 +49,10 @@ pub use self::{
     email::SmtpRelay,
     kv::{KvNews, KvWrites, Running, is_kv_write},
     revert::PutBack,
-    service::{Definition, Layout, Options},
+    service::{Definition, Layout, Options, Site},
     started::Services,
     table::{
-        partition_ids,
+        bodies_folder, partition_ids,
         stored::{BodyFile, StoredKey, StoredPartition},
     },
 };
@@ -66,6 +69,9 @@ static SERVICES: LazyLock<Vec<Listed>> = LazyLock::new(|| {
         listed::<analytics::Analytics>(),
         listed::<workflow::Workflows>(),
         listed::<hyperdrive::Hyperdrive>(),
+        listed::<secrets_store::SecretsStore>(),
+        listed::<loader::Loader>(),
+        listed::<dispatch::Dispatch>(),
         listed::<ai::Ai>(),
         listed::<email::Email>(),
     ]
@@ -74,10 +80,11 @@ static SERVICES: LazyLock<Vec<Listed>> = LazyLock::new(|| {
 struct Listed {
     definition: Definition,
     start: fn(&Node) -> Box<dyn Service>,
+    site: fn(&Catalog, &str, &str) -> Option<Site>,
 }
 
 fn listed<S: Service>() -> Listed {
-    Listed { definition: S::definition(), start: |node| Box::new(S::start(node)) }
+    Listed { definition: S::definition(), start: |node| Box::new(S::start(node)), site: S::site }
 }
 
 pub fn definitions() -> impl Iterator<Item = &'static Definition> {
@@ -88,6 +95,17 @@ pub fn definitions() -> impl Iterator<Item = &'static Definition> {
 pub fn offers() -> Offers {
     static OFFERS: LazyLock<Vec<Offer>> = LazyLock::new(|| definitions().map(|it| it.offer).collect());
     Offers(&OFFERS)
+}
+
+/// The service whose resources are of this kind, as usage names it.
+pub fn name_of(kind: Kind) -> &'static str {
+    let service = definitions().find(|it| it.offer.resource.is_some_and(|it| it.kind == kind));
+    service.map_or(Tally::OBJECTS, |service| service.name)
+}
+
+/// For ingress. `host` is in lower case, with no port.
+pub fn site(catalog: &Catalog, base_domain: &str, host: &str) -> Option<Site> {
+    SERVICES.iter().find_map(|listed| (listed.site)(catalog, base_domain, host))
 }
 
 /// For a process's configuration.

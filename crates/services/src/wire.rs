@@ -93,7 +93,7 @@ impl From<ApiError> for Error {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::Full => Self::new(StatusCode::INSUFFICIENT_STORAGE, refusal),
+            Refusal::Full | Refusal::OverQuota => Self::new(StatusCode::INSUFFICIENT_STORAGE, refusal),
             Refusal::Lapsed | Refusal::Closed { .. } => Self::new(StatusCode::SERVICE_UNAVAILABLE, refusal),
             Refusal::Overtaken => Self::new(StatusCode::CONFLICT, refusal),
             // Not 404, which a binding would take for a missing key.
@@ -117,6 +117,7 @@ impl From<UploadError> for Error {
     fn from(error: UploadError) -> Self {
         match error {
             UploadError::TooLarge(_) => Self::too_large(error),
+            UploadError::OverQuota => Refusal::OverQuota.into(),
             UploadError::Cut => Self::bad(error),
             UploadError::Store => Self::new(StatusCode::SERVICE_UNAVAILABLE, error),
             UploadError::Failed(failure) => failure.into(),

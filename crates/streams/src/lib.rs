@@ -1,6 +1,7 @@
 //! Carries bytes and HTTP bodies between connections, and loses none when one side ends early.
 
 mod brake;
+mod counted;
 mod early;
 mod masked;
 pub mod pipe;
@@ -9,6 +10,7 @@ mod vouched;
 pub mod websocket;
 
 pub use brake::{Brake, Braked, Hold};
+pub use counted::{Counted, Counter};
 pub use early::{AnswerFirst, drained};
 pub use masked::{Masked, unmasked};
 pub use resetting::Resetting;

@@ -145,13 +145,13 @@ fn install(package: &str, folder: &Path, file: &Path) -> Result<(), InstallError
 }
 
 fn aligned_copy(stock: &Path, cache: &Path) -> io::Result<PathBuf> {
-    let folder = cache.join(format!("workerd-{WORKERD_VERSION}-aligned-{}", fs::metadata(stock)?.len()));
+    let folder = cache.join(format!("workerd-{WORKERD_VERSION}-widened-{}", fs::metadata(stock)?.len()));
     fs::create_dir_all(&folder)?;
     let (copy, lock) = (folder.join("workerd"), fs::File::create(folder.join("lock"))?);
     lock.lock()?;
     if !copy.is_file() {
-        let aligned =
-            crate::program::align(&fs::read(stock)?).ok_or(io::Error::other("workerd is no ELF program"))?;
+        let aligned = crate::program::align(&fs::read(stock)?).and_then(crate::program::widen_code);
+        let aligned = aligned.ok_or(io::Error::other("workerd is no ELF program"))?;
         let partial = copy.with_extension("partial");
         fs::write(&partial, aligned)?;
         fs::set_permissions(&partial, fs::Permissions::from_mode(0o755))?;

@@ -75,7 +75,9 @@ impl Account {
             let kind = if name.ends_with(".js") { "application/javascript+module" } else { "text/plain" };
             form = form.part(name.clone(), Part::text(text.clone()).file_name(name.clone()).mime_str(kind)?);
         }
-        let request = self.request(client, Method::PUT, &format!("/workers/scripts/{}", script.name));
+        let within =
+            script.namespace.as_ref().map_or(String::new(), |it| format!("/dispatch/namespaces/{it}"));
+        let request = self.request(client, Method::PUT, &format!("/workers{within}/scripts/{}", script.name));
         let sent = api_result(request.multipart(form.percent_encode_noop())).await;
         sent.map(drop).with_context(|| format!("deploying {}", script.name))
     }
@@ -96,13 +98,19 @@ pub struct Script {
     /// Each module's name and text.
     pub modules: Vec<(String, String)>,
     pub metadata: Value,
+    pub namespace: Option<String>,
 }
 
 impl Script {
     /// A function whose main module, `index.js`, is `code`.
     pub fn new(name: &str, code: &str) -> Self {
         let metadata = json!({"main_module": "index.js", "compatibility_date": "2026-04-01", "bindings": []});
-        Self { name: name.into(), modules: vec![("index.js".into(), code.into())], metadata }
+        Self { name: name.into(), modules: vec![("index.js".into(), code.into())], metadata, namespace: None }
+    }
+
+    /// Puts it in a dispatch namespace.
+    pub fn in_namespace(self, namespace: &str) -> Self {
+        Self { namespace: Some(namespace.into()), ..self }
     }
 
     /// Adds a module: JavaScript if its name ends in `.js`, and otherwise text.

@@ -46,6 +46,40 @@ fn messages() -> [Vec<u8>; 2] {
     [&call[..], &release].map(|words| words.iter().flat_map(|word| word.to_le_bytes()).collect())
 }
 
+fn s3_requests() -> Vec<Vec<u8>> {
+    let (scope, signature) = ("key/20270101/auto/s3/aws4_request", "0".repeat(64));
+    let signed = |line: &str, headers: &[&str], body: &str| {
+        let headers = [&["host:a", "x-amz-date:20270101T000000Z"], headers].concat();
+        let names = Vec::from_iter(headers.iter().filter_map(|header| header.split(':').next())).join(";");
+        let proof =
+            format!("AWS4-HMAC-SHA256 Credential={scope},SignedHeaders={names},Signature={signature}");
+        format!("{line} HTTP/1.1\nauthorization:{proof}\n{}\n\n{body}", headers.join("\n"))
+    };
+    let rule =
+        "<Rule><Status>Enabled</Status><Expiration><Date>2030-01-01T00:00:00Z</Date></Expiration></Rule>";
+    let part = "<Part><PartNumber>1</PartNumber><ETag>&quot;a&#34;</ETag></Part>";
+    let date = "if-modified-since:Tue, 01 Jan 2030 00:00:00 GMT";
+    let requests = [
+        signed("GET /a/b?partNumber=1", &["range:bytes=1-2", "if-match:W/\"a\"", date], ""),
+        signed(
+            "PUT /a/b",
+            &["x-amz-copy-source:a/%62?versionId=1", "x-amz-meta-a:=?UTF-8?Q?=41?= =?a?B?QQ==?="],
+            "",
+        ),
+        signed("PUT /a?lifecycle", &[], &format!("<LifecycleConfiguration>{rule}</LifecycleConfiguration>")),
+        signed(
+            "POST /a/b?uploadId=1",
+            &[],
+            &format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"),
+        ),
+        format!(
+            "GET /a?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential={scope}&X-Amz-Date=20270101T000000Z\
+             &X-Amz-Expires=9&X-Amz-SignedHeaders=host&X-Amz-Signature={signature}&x-amz-meta-a=b HTTP/1.1\nhost:a\n\n"
+        ),
+    ];
+    requests.map(String::into_bytes).into()
+}
+
 pub fn targets() -> Vec<Target> {
     let rules =
         b"/a/b-c?d\n/z*\n/a/:b-* /:splat/:b 301\nhttps://:s.example.com/*\n X-A: :s :splat\n ! ETag\n";
@@ -90,6 +124,9 @@ pub fn targets() -> Vec<Target> {
         target("api-history", leasehold_api::fuzz::history, &[&body("api/golden/history")]),
         target("api-metadata", leasehold_services::fuzz::metadata, &[metadata]),
         target("api-route", leasehold_api::fuzz::route, &["https://*.bücher.de/é%41*".as_bytes()]),
+        target("api-source-maps", leasehold_api::fuzz::source_maps, &[&body("api/golden/source-maps")]),
+        target("usage-slip", leasehold_usage::fuzz::slip, &[&body("usage/golden/slip")]),
+        target("logbook-page", leasehold_logbook::fuzz::page, &[&body("logbook/golden/page")]),
         target("asset-rules", leasehold_assets::fuzz::rules, &[rules]),
         target("asset-manifest", leasehold_assets::fuzz::manifest, &[&body("assets/golden/manifest")]),
         Target { name: "backup-records", run: leasehold_backup::fuzz::records, seeds: backup.into() },
@@ -117,6 +154,7 @@ pub fn targets() -> Vec<Target> {
         ),
         target("queue-batch", leasehold_services::fuzz::queue, &[batch]),
         target("r2-request", leasehold_services::fuzz::r2, &[r2_get, r2_put]),
+        Target { name: "r2-s3", run: leasehold_services::fuzz::s3, seeds: s3_requests() },
         target("routes", crate::catalog::routes, &[b"*a.b/c*\n*.a.b/cd*\nc.a.b/%63\nc.a.b/cde\na.b/"]),
         Target { name: "storage-formats", run: leasehold_storage::fuzz::formats, seeds: stored.into() },
         target(

@@ -4,6 +4,7 @@ use axum::response::{IntoResponse, Response};
 use http::header::CONTENT_TYPE;
 use leasehold_model::{
     catalog::{Catalog, Detail, Function},
+    dispatch,
     version::{Binding, Code, Module, Version},
 };
 use serde::Serialize;
@@ -22,7 +23,7 @@ const SOURCE: &str = "wrangler";
 
 pub fn script(function: &Function, history: &History) -> Value {
     json!({
-        "id": function.name,
+        "id": dispatch::script_of(&function.name),
         "tag": function.id,
         "etag": function.primary_version(),
         "tags": history.tags,
@@ -34,8 +35,10 @@ pub fn script(function: &Function, history: &History) -> Value {
     })
 }
 
-pub async fn scripts(call: Call) -> Reply {
-    let functions = call.histories_of(&call.catalog, call.tenant.id).await?;
+/// Those of one dispatch namespace, or of none.
+pub async fn scripts(call: &Call, namespace: Option<&str>) -> Reply {
+    let mut functions = call.histories_of(&call.catalog, call.tenant.id).await?;
+    functions.retain(|(function, _)| dispatch::namespace_of(&function.name) == namespace);
     call.page(functions.iter().map(|(function, history)| script(function, history)))
 }
 
@@ -48,8 +51,13 @@ pub async fn service(call: Call) -> Reply {
 
 pub async fn worker(call: Call) -> Reply {
     let function = call.function()?;
-    let url = format!("https://{}.{}.{}", function.name, call.tenant.name, call.base_domain);
-    let subdomain = json!({ "enabled": function.subdomain, "previews_enabled": false, "url": url });
+    let host = format!("{}.{}.{}", function.name, call.tenant.name, call.base_domain);
+    let subdomain = json!({
+        "enabled": function.subdomain,
+        "url": format!("https://{host}"),
+        "previews_enabled": function.previews.is_some(),
+        "preview_url_suffix": format!("-{host}"),
+    });
     ok(json!({ "id": function.id, "name": function.name, "subdomain": subdomain }))
 }
 
@@ -78,7 +86,6 @@ fn in_brief(uploaded: &Uploaded) -> Value {
             "modified_on": created,
             "source": SOURCE,
             "author_email": "",
-            "has_preview": false,
         },
         "annotations": uploaded.annotations,
     })
@@ -107,7 +114,9 @@ pub fn in_full<'a>(
         "script_runtime": runtime(version),
     });
     let resources = With(resources, Some(("bindings", bindings::describe(offers, catalog, version))));
-    With(in_brief(uploaded), Some(("resources", resources)))
+    let mut shown = in_brief(uploaded);
+    shown["metadata"]["has_preview"] = catalog.may_have_previews(version.function).into();
+    With(shown, Some(("resources", resources)))
 }
 
 pub async fn versions(call: Call) -> Reply {

@@ -6,7 +6,7 @@ use std::{
     fmt::Display,
 };
 
-use leasehold_model::version::Binding;
+use leasehold_model::{Format, catalog::Function, version::Binding};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -30,21 +30,34 @@ pub const UNCALLED_HANDLERS: [&str; 3] = ["tail", "tailStream", "trace"];
 pub struct Observability {
     enabled: Option<bool>,
     head_sampling_rate: Option<f64>,
-    logs: Option<Logs>,
+    logs: Option<Sampling>,
+    traces: Option<Sampling>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
-struct Logs {
+struct Sampling {
     enabled: Option<bool>,
     head_sampling_rate: Option<f64>,
 }
 
 impl Observability {
-    /// The share of log lines that it asks for, if it is on.
-    pub fn logged_share(&self) -> Option<f64> {
-        let logs = self.logs.unwrap_or_default();
-        let share = logs.head_sampling_rate.or(self.head_sampling_rate).unwrap_or(1.0);
-        logs.enabled.or(self.enabled)?.then_some(share.clamp(0.0, 1.0))
+    /// Leaves out what the cluster can't do, with a warning.
+    pub fn possible(mut self, call: &Call) -> Self {
+        let can_trace = call.runtimes.has_collector() && call.member.format() >= Format::V0_6;
+        if self.traces.take_if(|it| it.enabled == Some(true) && !can_trace).is_some() {
+            warnings::has_no_effect("observability.traces");
+        }
+        self
+    }
+
+    pub fn apply(&self, function: &mut Function) {
+        let share = |part: Option<Sampling>, is_on: Option<bool>| {
+            let Sampling { enabled, head_sampling_rate } = part.unwrap_or_default();
+            let share = head_sampling_rate.or(self.head_sampling_rate).unwrap_or(1.0);
+            enabled.or(is_on)?.then_some(share.clamp(0.0, 1.0))
+        };
+        function.logged_share = share(self.logs, self.enabled);
+        function.traced_share = share(self.traces, None).filter(|share| *share > 0.0);
     }
 }
 
@@ -52,10 +65,9 @@ impl Observability {
 pub fn upload_warning(
     call: &Call,
     bindings: &BTreeMap<String, Declared>,
-    wants_logs: bool,
     of_assets: Vec<String>,
 ) -> Option<String> {
-    let mut uncollected = Vec::from_iter(wants_logs.then(|| "observability".to_owned()));
+    let mut uncollected = Vec::new();
     let (mut missing, mut unset) = (Vec::new(), Vec::new());
     for (name, binding) in bindings {
         match binding {

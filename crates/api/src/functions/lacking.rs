@@ -7,19 +7,13 @@ use serde_json::json;
 use crate::{
     Api,
     auth::Call,
-    envelope::{ApiError, Reply, ok_but},
+    envelope::{Reply, ok_but},
 };
 
 pub fn routes() -> Router<Api> {
     Router::new()
-        .route("/workers/dispatch/namespaces", get(no_dispatch_namespaces))
         .route("/ai-search/namespaces/{namespace}", get(stand_in))
         .route("/agent-memory/namespaces/{namespace}", get(stand_in))
-}
-
-/// After any other refusal, Wrangler stops.
-async fn no_dispatch_namespaces(_: Call) -> ApiError {
-    ApiError::forbidden("Leasehold has no dispatch namespaces")
 }
 
 /// Wrangler would try to create one that is not found.

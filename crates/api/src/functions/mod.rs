@@ -4,10 +4,12 @@ pub mod bindings;
 pub mod classes;
 mod deployments;
 mod describe;
+mod dispatched;
 pub mod ignored;
 mod lacking;
 mod masking;
 mod predecessor;
+pub mod previews;
 mod release;
 mod remove;
 mod settings;
@@ -39,15 +41,16 @@ pub fn router() -> Router<Api> {
         .route("/secrets", get(settings::secrets).put(settings::put_secret))
         .route("/secrets/{secret}", delete(settings::delete_secret))
         .route("/secrets-bulk", patch(settings::patch_secrets))
-        .route("/subdomain", get(settings::subdomain).post(settings::set_subdomain));
+        .route("/subdomain", get(previews::show).post(previews::set));
     Router::new()
         .nest("/workers/scripts/{function}", script)
-        .route("/workers/scripts", get(describe::scripts))
+        .route("/workers/scripts", get(async |call: Call| describe::scripts(&call, None).await))
         .route("/workers/services/{function}", get(describe::service).delete(remove::delete))
         .route("/workers/workers/{function}", get(describe::worker).delete(remove::delete))
         .route("/workers/workers/{function}/versions/latest", patch(settings::patch_latest))
         .route("/workers/subdomain", get(describe::account_subdomain))
         .route("/workers/durable_objects/namespaces", get(describe::classes))
+        .merge(dispatched::routes())
         .merge(lacking::routes())
         .route("/workers/tails/by-consumer/{function}", get(async |_: Call| ok([(); 0])))
 }

@@ -9,8 +9,9 @@ use std::{
 
 use leasehold_assets::Upload;
 use leasehold_model::{
-    FunctionId, VersionId,
+    Format, FunctionId, VersionId,
     catalog::Function,
+    dispatch,
     version::{self, Code, Version},
 };
 use leasehold_runtime::{Exports, RunError};
@@ -24,6 +25,7 @@ use super::{
     predecessor::predecessor,
 };
 use crate::{
+    access::function::check_reach,
     auth::Call,
     change::Draft,
     envelope::{ApiError, Result, ensure},
@@ -52,7 +54,8 @@ pub struct Program {
     pub migrations: Option<Migrations>,
     pub exports: classes::Exports,
     /// It belongs to the function, and so changes only with a deploy.
-    pub logged_share: Option<f64>,
+    pub observability: super::ignored::Observability,
+    pub source_maps: Option<bytes::Bytes>,
 }
 
 pub enum Files {
@@ -69,10 +72,11 @@ pub struct Released {
     pub startup_ms: u128,
 }
 
-/// Keeps a client's message and tag, and adds the cause.
+/// Keeps a client's message, tag and alias, and adds the cause.
 pub fn annotate(mut annotations: Annotations, cause: &str) -> Result<Annotations> {
-    let others =
-        annotations.extract_if(.., |name, _| !matches!(name.as_str(), "workers/message" | "workers/tag"));
+    let others = annotations.extract_if(.., |name, _| {
+        !matches!(name.as_str(), "workers/message" | "workers/tag" | super::previews::ALIAS)
+    });
     others.for_each(|(name, _)| warnings::has_no_effect(&format!("annotations.{name}")));
     ensure(annotations.values().all(|text| text.len() <= MAX_ANNOTATION_BYTES), || {
         ApiError::invalid(format!("a message or tag may have {MAX_ANNOTATION_BYTES} bytes at most"))
@@ -83,6 +87,7 @@ pub fn annotate(mut annotations: Annotations, cause: &str) -> Result<Annotations
 
 pub async fn release(call: &Call, recipe: Recipe, turn: OwnedSemaphorePermit) -> Result<Released> {
     let recipe = &recipe;
+    super::previews::check_alias(&recipe.annotations, call.param("function"))?;
     // The trial start is slow, so it runs on a draft of its own, outside the tenant's turn.
     let Built { version: trial, basis: tried_basis, .. } =
         build(call, recipe, &mut call.draft(call.tenant.id)).await?;
@@ -99,10 +104,18 @@ pub async fn release(call: &Call, recipe: Recipe, turn: OwnedSemaphorePermit) ->
         }
         let exports = &tried.1;
         check_classes(&version, exports)?;
+        let maps = match (&recipe.program, history.versions.first()) {
+            // The sweep of 0.5.0 would not delete them.
+            _ if call.member.format() < Format::V0_6 => None,
+            (Some(program), _) => program.source_maps.clone(),
+            (None, Some(latest)) => call.source_maps_of(latest.id).await?,
+            (None, None) => None,
+        };
         history.versions.insert(0, summary(&version, &history, recipe, exports));
         if recipe.deploy {
-            function.logged_share =
-                recipe.program.as_ref().map_or(function.logged_share, |it| it.logged_share);
+            if let Some(program) = &recipe.program {
+                program.observability.apply(&mut function);
+            }
             let (id, created_ms, annotations) =
                 (call.env.random_bytes(), draft.now_ms, recipe.annotations.clone());
             history
@@ -111,6 +124,10 @@ pub async fn release(call: &Call, recipe: Recipe, turn: OwnedSemaphorePermit) ->
         }
         call.put_history(&mut draft, function, history.clone()).await?;
         call.runtimes.versions().put(&version).await.map_err(ApiError::unavailable)?;
+        if let Some(maps) = maps {
+            let key = crate::source_maps::key(version.id);
+            call.store(|| call.bucket.put(&key, maps.clone())).await?;
+        }
         Ok((draft, (version, history)))
     });
     let saved = saved.await?;
@@ -131,6 +148,7 @@ struct Built {
 }
 
 async fn build(call: &Call, recipe: &Recipe, draft: &mut Draft) -> Result<Built> {
+    let before = draft.catalog.clone();
     let function = match draft.catalog.function_named(draft.tenant, call.param("function")) {
         None if recipe.program.is_some() && recipe.deploy => new_function(call, draft)?,
         _ => draft.function(call.param("function"))?,
@@ -156,6 +174,7 @@ async fn build(call: &Call, recipe: &Recipe, draft: &mut Draft) -> Result<Built>
     version.tag = recipe.annotations.get("workers/tag").cloned().unwrap_or_default();
     version.assets = assets(&recipe.files, draft, &history)?.map(|manifest| version::Assets { manifest });
     version.bindings = bindings::resolve(call, draft, recipe, &version, latest.as_deref())?;
+    check_reach(&before, &draft.catalog, &version, latest.as_deref())?;
     version.bucket_names = bindings::bucket_names(call.offers, &draft.catalog, &version, latest.as_deref());
     Ok(Built { function, history, version, basis: latest.map(|latest| latest.id) })
 }
@@ -166,9 +185,12 @@ fn new_function(call: &Call, draft: &Draft) -> Result<Function> {
         ApiError::refused(10037, format!("this account has reached its limit of {limit} Workers"))
     })?;
     let function = Function::new(FunctionId::random(&call.env), draft.tenant, call.param("function"));
+    let namespace = dispatch::namespace_of(&function.name);
+    // It may have been deleted during the upload.
+    namespace.map(|name| call.dispatch_namespace(&draft.catalog, draft.tenant, name)).transpose()?;
     // It stays private until Wrangler says otherwise, which is after the upload. Another client
     // may never say, and under `localhost` is spared that.
-    let subdomain = call.base_domain == "localhost" && !call.is_wrangler;
+    let subdomain = call.base_domain == "localhost" && !call.is_wrangler && namespace.is_none();
     Ok(Function { created_ms: draft.now_ms, subdomain, ..function })
 }
 

@@ -67,6 +67,7 @@ async fn merge(
 ) -> Result<Released> {
     let (mut set, mut removed) = (BTreeMap::new(), BTreeSet::new());
     for (name, value) in patch {
+        crate::audit::note(&format!("{} the secret {name}", if value.is_some() { "set" } else { "removed" }));
         if let Some(value) = value {
             let binding = bindings::parse(call.offers, &name, &value, &mut Form(Vec::new()))?;
             set.insert(name, binding);
@@ -156,10 +157,10 @@ pub async fn patch_unversioned(call: Call, Json(settings): Json<Unversioned>) ->
     ensure(settings.tail_consumers.is_none_or(|list| list.is_empty()), || {
         ApiError::unsupported("tail_consumers")
     })?;
-    if let Some(logged_share) = settings.observability.as_ref().map(Observability::logged_share) {
+    if let Some(observability) = settings.observability.map(|it| it.possible(&call)) {
         let change = call.edit(call.tenant.id, |draft| {
             let mut function = draft.function(call.param("function"))?;
-            function.logged_share = logged_share;
+            observability.apply(&mut function);
             draft.put_function(function);
             Ok(())
         });
@@ -186,28 +187,4 @@ pub async fn patch_unversioned(call: Call, Json(settings): Json<Unversioned>) ->
         change.await?;
     }
     unversioned(call).await
-}
-
-async fn update(call: &Call, change: impl Fn(&mut Function)) -> Result<()> {
-    call.edit(call.tenant.id, |draft| {
-        let mut function = draft.function(call.param("function"))?;
-        change(&mut function);
-        draft.put_function(function);
-        Ok(())
-    })
-    .await
-}
-
-pub async fn subdomain(call: Call) -> Reply {
-    ok(json!({ "enabled": call.latest_function()?.subdomain, "previews_enabled": false }))
-}
-
-#[derive(Deserialize)]
-pub struct Subdomain {
-    enabled: bool,
-}
-
-pub async fn set_subdomain(call: Call, Json(wanted): Json<Subdomain>) -> Reply {
-    update(&call, |function| function.subdomain = wanted.enabled).await?;
-    subdomain(call).await
 }

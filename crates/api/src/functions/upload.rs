@@ -20,8 +20,9 @@ use super::{
 };
 use crate::{
     auth::Call,
-    envelope::{ApiError, Field, Form, Result, With, check_name, ensure, parse_body, success, uuid},
+    envelope::{ApiError, Field, Form, Result, With, ensure, parse_body, success, uuid},
     history::Annotations,
+    source_maps::{self, CONTENT_TYPE as SOURCE_MAP},
     warnings,
 };
 
@@ -29,7 +30,6 @@ use crate::{
 const OLDEST_COMPATIBILITY_DATE: &str = "2021-11-02";
 /// Room for the largest `_headers` and `_redirects`, and for variables.
 const MAX_METADATA_BYTES: usize = 16 << 20;
-const SOURCE_MAP: &str = "application/source-map";
 
 pub const MODULE_TYPES: [(&str, ModuleKind); 8] = [
     ("application/javascript+module", ModuleKind::EsModule),
@@ -112,7 +112,7 @@ fn answer<T: Serialize>(
 }
 
 async fn upload(call: &Call, request: Request, deploy: bool) -> Result<Released> {
-    check_name("Worker", call.param("function"))?;
+    call.check_function_name()?;
     let turn = call.upload_turn(call.tenant.id).await?;
     let recipe = recipe(call, Form::read(request).await?, deploy).await?;
     // They are in the version's own warning.
@@ -135,6 +135,9 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     written.extend(metadata.exports.iter().filter_map(|(class, export)| export.as_binding(class)));
     let read = move || bindings::parse_all(offers, written, &mut form).map(|bindings| (bindings, form));
     let (bindings, mut form) = call.env.offload(read).await?;
+    if let Some(main) = &metadata.main_module {
+        form.go_by_file_names_if_lacking(main);
+    }
     let mut annotations =
         release::annotate(metadata.annotations, if deploy { "upload" } else { "version_upload" })?;
     for (name, used) in [
@@ -154,9 +157,12 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         (None, None) if metadata.assets.is_some() || metadata.keep_assets => Code::None,
         (None, None) => return Err(ApiError::invalid("the upload has neither a script nor assets")),
     };
-    // Wrangler sends source maps unasked, once `observability` is on.
-    for part in form.0.iter().filter(|part| part.content_type.as_deref() != Some(SOURCE_MAP)) {
-        warnings::has_no_effect(&format!("the part {}", part.name));
+    let (maps, others): (Vec<_>, Vec<_>) =
+        form.0.into_iter().partition(|part| part.content_type.as_deref() == Some(SOURCE_MAP));
+    let read = move || (source_maps::read(&code, maps), code);
+    let ((source_maps, unused), code) = call.env.offload(read).await;
+    for name in others.into_iter().map(|part| part.name).chain(unused) {
+        warnings::has_no_effect(&format!("the part {name}"));
     }
     let mut of_assets = Vec::new();
     let files = match metadata.assets {
@@ -173,8 +179,8 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         None if metadata.keep_assets => Files::Kept,
         None => Files::None,
     };
-    let logged_share = metadata.observability.unwrap_or_default().logged_share();
-    let warning = ignored::upload_warning(call, &bindings, logged_share.is_some(), of_assets);
+    let observability = metadata.observability.unwrap_or_default().possible(call);
+    let warning = ignored::upload_warning(call, &bindings, of_assets);
     annotations.extend(warning.map(|text| (ignored::ANNOTATION.into(), text)));
     Ok(Recipe {
         program: Some(Program {
@@ -184,7 +190,8 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
             cpu_ms: metadata.limits.and_then(|limits| limits.cpu_ms),
             migrations: metadata.migrations,
             exports: metadata.exports,
-            logged_share,
+            observability,
+            source_maps,
         }),
         bindings,
         // Secrets outlive a deploy that doesn't mention them.
@@ -199,7 +206,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
 fn modules(main: Field, Form(parts): &mut Form) -> Result<Code> {
     let others = parts.extract_if(.., |part| part.content_type.as_deref() != Some(SOURCE_MAP));
     let mut modules = Vec::new();
-    for Field { name, content_type, content } in std::iter::once(main).chain(others) {
+    for Field { name, content_type, content, .. } in std::iter::once(main).chain(others) {
         let content_type = content_type.as_deref().unwrap_or_default().split(';').next().unwrap_or_default();
         match MODULE_TYPES.iter().find(|(known, _)| *known == content_type) {
             Some(&(_, kind)) => modules.push(Module { name, kind, content }),

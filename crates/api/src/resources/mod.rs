@@ -12,6 +12,7 @@ use leasehold_model::{
 
 pub use self::stores::{Described, NewResource};
 use crate::{
+    Api,
     auth::Call,
     change::Draft,
     envelope::{ApiError, Result, check_name_within, ensure, parse_id},
@@ -80,7 +81,7 @@ impl ResourceType {
 
     pub fn create(
         &self,
-        call: &Call,
+        api: &Api,
         draft: &mut Draft,
         name: &str,
         detail: ResourceDetail,
@@ -88,7 +89,7 @@ impl ResourceType {
         assert_eq!(detail.kind, self.kind);
         check_room(draft)?;
         self.check_free(draft, name)?;
-        let (id, detail) = (NamespaceId::random(&call.env), Detail::Resource(detail));
+        let (id, detail) = (NamespaceId::random(&api.env), Detail::Resource(detail));
         let resource =
             Namespace { id, tenant: draft.tenant, name: name.to_owned(), created_ms: draft.now_ms, detail };
         draft.put_namespace(resource.clone());

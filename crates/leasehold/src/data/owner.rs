@@ -19,7 +19,7 @@ use leasehold_backup::Source;
 use leasehold_bucket::Bucket;
 use leasehold_member::{Member, Miss, Owner, RouteError};
 use leasehold_model::{Address, Epoch, FunctionId, Kind, ObjectKey, ShardId};
-use leasehold_peer::{Peers, Secret};
+use leasehold_peer::Peers;
 use leasehold_storage::{Change, OpenError, OpenObject, PAGE_BYTES, Remains, Storage};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -83,7 +83,7 @@ pub struct Imports {
 }
 
 impl Imports {
-    pub fn admin_router(&self, secret: &Secret) -> Router {
+    pub fn admin_router(&self) -> Router {
         let routes = Router::new()
             .route("/resolve", post(resolve))
             .route("/fingerprint", post(fingerprint))
@@ -92,9 +92,7 @@ impl Imports {
             .route("/import", post(import))
             .route("/losses", post(losses::step_everywhere).layer(DefaultBodyLimit::max(MOST_STEP_BYTES)))
             .route("/lost", post(losses::lost));
-        Router::new()
-            .nest("/client/v4/operator/data", require_operator(secret, routes))
-            .with_state(self.clone())
+        Router::new().nest("/client/v4/operator/data", require_operator(routes)).with_state(self.clone())
     }
 
     pub fn peer_router(&self) -> Router {

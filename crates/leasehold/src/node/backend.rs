@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use leasehold_annex::Held;
 use leasehold_assets::Assets;
-use leasehold_calls::Calls;
+use leasehold_calls::{Calls, callee_of};
 use leasehold_ingress::Ingress;
 use leasehold_model::version::Binding;
 use leasehold_runtime::{Backend, Request, Requester, Response, Way};
@@ -20,10 +20,12 @@ pub struct Bindings {
 
 #[async_trait::async_trait]
 impl Backend for Bindings {
-    async fn binding(&self, requester: &Requester, binding: &Binding, request: Request) -> Response {
+    async fn binding(&self, requester: &Requester, binding: &Binding, mut request: Request) -> Response {
+        if let Some(function) = callee_of(binding, &mut request) {
+            return self.calls.fetch_service(requester, &function, request).await;
+        }
         match binding {
             Binding::Assets => self.assets.fetch(&requester.version, request).await,
-            Binding::Service { function, .. } => self.calls.fetch_service(requester, function, request).await,
             _ if is_kv_write(binding, request.method()) => {
                 let response = self.services.binding(requester, binding, request).await;
                 self.ingress.announce_kv_write(requester.tenant).await;

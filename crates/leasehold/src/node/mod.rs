@@ -23,14 +23,17 @@ use futures::{FutureExt, future::OptionFuture};
 use leasehold_api::Api;
 use leasehold_assets::Assets;
 use leasehold_calls::Calls;
+use leasehold_certificates::{Acme, Authority, Tls, Watch};
 use leasehold_console::{Console, Registration, RosterEntry};
 use leasehold_control::wire::Defect;
 use leasehold_ingress::{Ingress, Listeners, Locator};
+use leasehold_logbook::Logbook;
 use leasehold_member::{Member, NodeConfig};
 use leasehold_objects::Objects;
 use leasehold_peer::control_router;
 use leasehold_runtime::Runtimes;
 use leasehold_services::Services;
+use leasehold_usage::Usage;
 pub use settings::Arguments;
 
 use self::{backend::Bindings, ports::Ports, workload::NodeWorkload};
@@ -56,9 +59,20 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
 
     let service_options = settings.services.options(settings.data.join("services"), &process.secret)?;
     let member = new_member(&settings, &process).await?;
-    let (runtimes, incoming) = runtimes::start(&settings, &process, &member).await?;
+    let witnessed = process.buckets.control().as_witness_of(&process.env);
+    let logbook = Logbook::start(leasehold_logbook::Parts {
+        env: process.env.clone(),
+        witnessed: witnessed.clone(),
+        member: member.clone(),
+        peers: process.peers.clone(),
+        buckets: process.buckets.clone(),
+        bucket: process.buckets.named(member.config().log_bucket.as_ref())?,
+        days: settings.log_days,
+    });
+    let (runtimes, incoming) = runtimes::start(&settings, &process, &member, logbook.clone()).await?;
     let objects = leasehold_objects::Options::new(settings.data.join("objects"), leasehold_services::code);
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
+    let acme = start_acme(&settings, ports.certificates.clone(), &process, &member).await;
     // Only a node that has shown that it can run code and save its writes may be given shards.
     member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone()));
     tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
@@ -71,7 +85,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         Registration::start(&process.env, process.buckets.control(), RosterEntry::node(member.config()));
     let Process { env, buckets, secret, peers, credentials, .. } = process;
     let log_bucket = buckets.named(member.config().log_bucket.as_ref())?;
-    tokio::spawn(defects::watch(member.clone(), objects.clone(), log_bucket));
+    tokio::spawn(defects::watch(member.clone(), objects.clone(), log_bucket.clone()));
     let watched = member.clone();
     let is_served = move |id| watched.catalog().tenant(id).is_some_and(|tenant| !tenant.suspended);
     let assets = Assets::new(member.upload_bucket(), ASSET_CACHE_BYTES).only_for(is_served);
@@ -84,15 +98,38 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         objects.clone(),
         service_options,
     )?;
+    let usage = Usage::start(witnessed.clone(), member.clone(), peers.clone(), buckets.clone(), log_bucket);
+    let asker = (member.clone(), peers.clone());
+    let api = Api::new(leasehold_api::Parts {
+        until_old_code_is_closed: Box::new(move |tenant, groups| {
+            old_code::until_closed(asker.0.clone(), asker.1.clone(), tenant, groups).boxed()
+        }),
+        // It dates uploads, and shuts out old ones for good.
+        env: witnessed,
+        member: member.clone(),
+        bucket: member.upload_bucket(),
+        unpaced_bucket: buckets.control().clone(),
+        runtimes: runtimes.clone(),
+        logbook: logbook.clone(),
+        offers: leasehold_services::offers(),
+        routes: services.routes().merge(usage.routes()),
+        assets: assets.clone(),
+        peers: peers.clone(),
+        secret: secret.clone(),
+        base_domain: settings.base_domain.clone(),
+    });
     let ingress = Ingress::new(leasehold_ingress::Parts {
         member: member.clone(),
         peers: peers.clone(),
         runtimes: runtimes.clone(),
         assets: assets.clone(),
-        kv_writes: services.kv_writes(),
+        logbook: logbook.clone(),
+        services: services.clone(),
+        api: api.clone(),
         base_domain: settings.base_domain.clone(),
         trusted_proxies: settings.trusted_proxy.clone(),
         locator,
+        acme: acme.clone(),
         is_dev: settings.dev,
     });
     tokio::spawn(incoming.serve(Arc::new(Bindings {
@@ -117,24 +154,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         runtimes: runtimes.clone(),
         objects: objects.clone(),
         data_dir: settings.data.clone(),
+        certificates: ports.certificates.clone().map(|tls| Watch::start(tls, acme.clone())),
         metrics: Box::new(move || scraped.render()),
-    });
-    let asker = (member.clone(), peers.clone());
-    let api = Api::new(leasehold_api::Parts {
-        until_old_code_is_closed: Box::new(move |tenant, groups| {
-            old_code::until_closed(asker.0.clone(), asker.1.clone(), tenant, groups).boxed()
-        }),
-        // It dates uploads, and shuts out old ones for good.
-        env: buckets.control().as_witness_of(&env),
-        member: member.clone(),
-        bucket: member.upload_bucket(),
-        runtimes: runtimes.clone(),
-        offers: leasehold_services::offers(),
-        routes: services.routes(),
-        assets,
-        peers,
-        secret: secret.clone(),
-        base_domain: settings.base_domain.clone(),
     });
 
     let hearing = member.clone();
@@ -149,6 +170,9 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         .merge(old_code::peer_router(objects.clone()))
         .merge(services.router())
         .merge(api.peer_router())
+        .merge(acme.as_ref().map(Acme::peer_router).unwrap_or_default())
+        .merge(logbook.peer_router())
+        .merge(usage.peer_router())
         .merge(console.peer_router())
         .merge(imports.peer_router());
     tokio::spawn(leasehold_peer::serve(peer_listener, credentials, peer_routes, move |stream| {
@@ -159,14 +183,17 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     ports.serve_while_joining(admin_router(&secret, metrics.clone(), || Err("joining")));
     while tokio::time::timeout(JOIN_PATIENCE, member.ready()).await.is_err() {
         tracing::warn!("waiting for a coordinator; `leasehold coordinator` starts one on the same bucket");
+        if secret.other().is_some() {
+            tracing::warn!(
+                "if one is running, it may have missed the previous roll of the secret's rotation"
+            );
+        }
     }
     let stop = stop_signal()?;
     let watched = member.clone();
     let readiness = move || watched.readiness();
-    let admin = admin_router(&secret, metrics, readiness)
-        .merge(api.router())
-        .merge(console.router(&secret))
-        .merge(imports.admin_router(&secret));
+    let guarded = api.guard(api.router().merge(console.router()).merge(imports.admin_router()));
+    let admin = admin_router(&secret, metrics, readiness).merge(guarded);
     let (clients, api_clients) = ports.serve(ingress.clone(), admin);
     settings.process.announce(&addresses)?;
     tracing::info!(listen = %settings.listen, peers = %member.address(), "serving");
@@ -202,6 +229,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         if !settings.dev {
             finish_later_work(&runtimes, &api_clients, &services).await;
         }
+        tokio::join!(logbook.finish(), usage.flush());
     };
     tokio::select! {
         () = leave => outcome,
@@ -222,6 +250,24 @@ async fn new_member(settings: &Arguments, process: &Process) -> anyhow::Result<M
     config.log_bucket = log_bucket;
     config.storage.puts_per_second = settings.puts_per_second;
     Ok(Member::new(process.env.clone(), process.buckets.clone(), Arc::new(process.peers.clone()), config))
+}
+
+async fn start_acme(
+    settings: &Arguments,
+    tls: Option<Tls>,
+    process: &Process,
+    member: &Member,
+) -> Option<Acme> {
+    let parts = leasehold_certificates::Parts {
+        authority: Authority { directory: settings.acme.clone()?, email: settings.acme_email.clone() },
+        tls: tls?,
+        env: process.env.clone(),
+        member: member.clone(),
+        peers: process.peers.clone(),
+        bucket: process.buckets.control().clone(),
+        secret: process.secret.clone(),
+    };
+    Some(Acme::start(parts).await)
 }
 
 /// With no disk a run's end can't be saved, and every call to the node's objects fails meanwhile.

@@ -1,8 +1,9 @@
 //! Starts the node's runtime processes as the operator has set them, and stops those that may not run.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Context;
+use leasehold_logbook::Logbook;
 use leasehold_member::Member;
 use leasehold_runtime::{Incoming, Options, Runtimes, Surroundings, Tools, Versions};
 
@@ -13,6 +14,7 @@ pub async fn start(
     settings: &Arguments,
     process: &Process,
     member: &Member,
+    logbook: Arc<Logbook>,
 ) -> anyhow::Result<(Runtimes, Incoming)> {
     let tools = Tools::new(Tools::default_cache());
     let workerd = match tools.aligned_workerd().await {
@@ -34,9 +36,16 @@ pub async fn start(
     let bucket = process.buckets.control();
     let neighbours = CodePeers::new(member.clone(), process.peers.clone());
     let versions = Versions::new(member.upload_bucket(), &process.secret).with_neighbours(neighbours);
+    let granter = member.clone();
     let surroundings = Surroundings {
         hosts: machines::source(member.clone(), bucket.clone()).await,
+        grants: Arc::new(move |id| {
+            let catalog = granter.catalog();
+            let networks = catalog.tenant(id).into_iter().flat_map(|tenant| &tenant.networks);
+            networks.filter_map(|network| network.parse().ok()).collect()
+        }),
         collector: collector::start(&settings.collector, member)?,
+        logbook: Some(logbook),
         wirings: leasehold_services::wiring,
     };
     Runtimes::start(options, versions, surroundings).await.context("cannot start runtime processes")

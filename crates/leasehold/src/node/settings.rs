@@ -5,6 +5,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use leasehold_bucket::BucketUrl;
 use leasehold_ingress::{IpNet, SiteField};
 use leasehold_model::Jurisdiction;
+use url::Url;
 
 use crate::process;
 
@@ -21,6 +22,12 @@ pub struct Arguments {
     /// A folder of NAME.crt and NAME.key pairs in PEM, which is followed as it changes
     #[arg(long, env = "LEASEHOLD_CERTIFICATES", value_name = "DIR")]
     pub certificates: Option<PathBuf>,
+    /// Order certificates for tenants' hosts from `letsencrypt` or another ACME directory, and so accept its terms
+    #[arg(long, env = "LEASEHOLD_ACME", value_name = "URL", value_parser = acme_directory)]
+    pub acme: Option<Url>,
+    /// An address for that authority's notices, which some require
+    #[arg(long, env = "LEASEHOLD_ACME_EMAIL", value_name = "ADDRESS")]
+    pub acme_email: Option<String>,
     /// Where to serve the API, the console, /ready and /metrics
     #[arg(long, env = "LEASEHOLD_ADMIN_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:8788")]
     pub admin_listen: SocketAddr,
@@ -65,6 +72,10 @@ pub struct Arguments {
     /// Memory for runtime processes, past which idle ones are stopped [default: half the machine's]
     #[arg(long, env = "LEASEHOLD_MEMORY_BUDGET_MB", value_name = "MB")]
     pub memory_budget_mb: Option<u64>,
+    /// For how many days functions' logs are kept. 0 keeps none. Give every node the same
+    #[arg(long, env = "LEASEHOLD_LOG_DAYS", value_name = "DAYS", default_value_t = 7,
+        value_parser = clap::value_parser!(u8).range(..=i64::from(leasehold_logbook::MOST_DAYS)))]
+    pub log_days: u8,
     #[command(flatten)]
     pub services: super::services::Settings,
     #[command(flatten)]
@@ -72,6 +83,12 @@ pub struct Arguments {
     /// Started by `leasehold dev`, so it may go on where the host can't sandbox
     #[arg(long, hide = true)]
     pub dev: bool,
+}
+
+fn acme_directory(text: &str) -> Result<Url, &'static str> {
+    let url = if text == "letsencrypt" { "https://acme-v02.api.letsencrypt.org/directory" } else { text };
+    let url = Url::parse(url).ok().filter(|url| url.scheme() == "https");
+    url.ok_or("it must be `letsencrypt`, or the https:// URL of an ACME directory")
 }
 
 fn jurisdiction(name: &str) -> Result<Jurisdiction, &'static str> {

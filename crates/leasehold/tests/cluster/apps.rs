@@ -49,6 +49,11 @@ async fn run_client(
 }
 
 #[tokio::test]
+async fn codemode() {
+    survives("codemode", "/").await;
+}
+
+#[tokio::test]
 async fn hono() {
     survives("hono", "/lists/main").await;
 }

@@ -5,8 +5,10 @@ use std::{fs, net::SocketAddr, path::Path, process::Command};
 
 use futures::future::join_all;
 use leasehold_runtime::Tools;
-use leasehold_testbed::{App, Child, Cluster, Dev, Scratch, eventually, free_address, tools};
-use serde_json::Value;
+use leasehold_testbed::{
+    App, Child, Cluster, Dev, Scratch, Script, api_result, client, eventually, free_address, tools,
+};
+use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::{TcpListener, TcpStream},
@@ -50,6 +52,29 @@ async fn workflows() {
 }
 
 #[tokio::test]
+async fn secrets() {
+    let (cluster, large) = (Cluster::start(NODES).await, "é".repeat(32 << 10));
+    let secrets = [("ODD_SECRET", "\u{feff} sé\r\n\"🎫\"\n"), ("LARGE_SECRET", &large), ("EMPTY_SECRET", "")];
+    crate::services::secrets_store::stock(&cluster.account, &secrets).await;
+    compare_with(&cluster, "secrets", |stock| stock.envs(secrets), "").await;
+}
+
+#[tokio::test]
+async fn loader() {
+    compare(&Cluster::start(NODES).await, "loader").await;
+}
+
+#[tokio::test]
+async fn dispatch() {
+    let cluster = Cluster::start(NODES).await;
+    let create = cluster.account.request(&client(), reqwest::Method::POST, "/workers/dispatch/namespaces");
+    api_result(create.json(&json!({ "name": "users" }))).await.unwrap();
+    let user = Script::new("user", include_str!("../differential/dispatch/user.js")).in_namespace("users");
+    cluster.account.upload(&client(), &user.set("compatibility_date", json!("2026-06-01"))).await.unwrap();
+    compare(&cluster, "dispatch").await;
+}
+
+#[tokio::test]
 async fn turns() {
     compare(&Cluster::start(1).await, "turns").await;
 }
@@ -90,7 +115,7 @@ async fn traffic() {
     let mut arguments: Vec<_> = sockets.iter().map(|socket| format!("--socket-addr={socket}")).collect();
     arguments.push(format!("--import-path={}", files.path().display()));
     let query = format!("{}&starttls={starttls}&closed={}", sockets.join("&"), free_address());
-    compare_with(&dev.start().await, "traffic", &arguments, &query).await;
+    compare_with(&dev.start().await, "traffic", |stock| stock.args(arguments), &query).await;
 }
 
 /// Listens beside a TLS server, and passes each connection to it after echoing `STARTTLS`.
@@ -112,13 +137,18 @@ async fn starttls_before(server: SocketAddr) -> SocketAddr {
 /// Every case runs once through each node, and as often on stock workerd. A case names the same
 /// objects each time, so in two runs of three the caller and the owner are apart.
 pub async fn compare(cluster: &Cluster, suite: &str) {
-    compare_with(cluster, suite, &[], "").await;
+    compare_with(cluster, suite, |stock| stock, "").await;
 }
 
 /// Each case's URL gets `query`, and as `front` the address that it was asked through.
-async fn compare_with(cluster: &Cluster, suite: &str, stock_arguments: &[String], query: &str) {
+async fn compare_with(
+    cluster: &Cluster,
+    suite: &str,
+    prepare_stock: impl FnOnce(&mut Command) -> &mut Command,
+    query: &str,
+) {
     let folder = tools::repository("crates/leasehold/tests/differential").join(suite);
-    let (stock, ()) = tokio::join!(Stock::start(&folder, stock_arguments), deploy(cluster, &folder));
+    let (stock, ()) = tokio::join!(Stock::start(&folder, prepare_stock), deploy(cluster, &folder));
     let (ours, theirs) =
         (cluster.app(suite), App::new(&format!("{suite}.dev.localhost"), vec![stock.address]));
     let cases: Vec<String> = serde_json::from_value(theirs.get("/cases").await.ok().json()).unwrap();
@@ -172,7 +202,7 @@ struct Stock {
 }
 
 impl Stock {
-    async fn start(folder: &Path, arguments: &[String]) -> Self {
+    async fn start(folder: &Path, prepare: impl FnOnce(&mut Command) -> &mut Command) -> Self {
         let (tools, scratch, address) =
             (Tools::new(Tools::default_cache()), Scratch::default(), free_address());
         let mut command = Command::new(tools.workerd().await.unwrap());
@@ -182,7 +212,7 @@ impl Stock {
             "--multithreaded=off",
             &format!("--socket-addr=http={address}"),
         ]);
-        command.args(arguments);
+        prepare(&mut command);
         let native = folder.join("workerd.capnp");
         if native.is_file() {
             command.arg(native);

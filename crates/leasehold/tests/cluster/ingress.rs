@@ -1,5 +1,6 @@
 //! The front door, as clients see it.
 
+mod acme;
 mod bodies;
 mod forwarding;
 mod hosts;

@@ -25,4 +25,5 @@ mod settings;
 mod surroundings;
 mod tenants;
 mod tickets;
+mod traces;
 mod wrangler;

@@ -1,10 +1,15 @@
 //! Tenants and their tokens, and what one tenant can't reach of another's.
 
 mod answers;
+mod audit;
 mod changes;
 mod credentials;
+mod logs;
 mod mending;
+mod networks;
+mod tokens;
 mod uploads;
+mod usage;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -21,7 +26,7 @@ async fn succeed(cluster: &Cluster, arguments: &[&str]) -> String {
     succeeds(cluster.run(arguments).await, "")
 }
 
-fn from_variables(printed: &str) -> Account {
+pub fn from_variables(printed: &str) -> Account {
     let variable = |name: &str| {
         let prefix = format!("export CLOUDFLARE_{name}=");
         printed.lines().find_map(|line| line.strip_prefix(&prefix)).expect(printed).to_owned()

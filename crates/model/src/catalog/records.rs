@@ -1,9 +1,11 @@
 //! The things that the catalog holds.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Domains, Sale};
-use crate::{Digest, FunctionId, GroupId, Kind, NamespaceId, TenantId, VersionId, service::ResourceDetail};
+use crate::{FunctionId, GroupId, Kind, NamespaceId, TenantId, VersionId, service::ResourceDetail};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tenant {
@@ -18,12 +20,20 @@ pub struct Tenant {
     /// Read it through [`Catalog::domains_of`](super::Catalog::domains_of).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub domains: Option<Domains>,
+    /// The private networks that it may reach, as CIDR.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub networks: BTreeSet<String>,
     /// Read them through [`Catalog::sales_of`](super::Catalog::sales_of).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sales: Vec<Sale>,
+    /// Whether it stored more than [`Limits::storage_mb`] when it was last measured.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_over_quota: bool,
 }
 
 impl Tenant {
+    pub const OVER_QUOTA: &str = "This account is over its storage quota. Reads and deletes go on.";
+
     pub fn new(id: TenantId, name: impl Into<String>, group: GroupId) -> Self {
         Self {
             id,
@@ -32,8 +42,10 @@ impl Tenant {
             suspended: false,
             limits: Limits::default(),
             uploads_from_ms: 0,
+            networks: BTreeSet::new(),
             domains: None,
             sales: Vec::new(),
+            is_over_quota: false,
         }
     }
 }
@@ -49,11 +61,21 @@ pub struct Limits {
     pub memory_mb: u32,
     /// Requests a second that it may announce for one time, over all its sales.
     pub sale_rate: u32,
+    /// In millions of bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub storage_mb: Option<u32>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { functions: 500, concurrent_requests: 2048, cpu_ms: 300_000, memory_mb: 128, sale_rate: 10_000 }
+        Self {
+            functions: 500,
+            concurrent_requests: 2048,
+            cpu_ms: 300_000,
+            memory_mb: 128,
+            sale_rate: 10_000,
+            storage_mb: None,
+        }
     }
 }
 
@@ -68,13 +90,19 @@ pub struct Function {
     pub crons: Vec<String>,
     /// Whether it answers at `<function>.<tenant>.<base domain>`: Wrangler's `workers_dev`.
     pub subdomain: bool,
+    /// With Wrangler's `preview_urls` on, the versions that have hosts of their own, newest first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previews: Option<Vec<super::Preview>>,
     pub created_ms: u64,
     pub modified_ms: u64,
     /// Names the file that lists its versions and deployments, which only the API reads.
     pub history: Option<String>,
-    /// With `observability` on, the share of its log lines that go to the operator's collector.
+    /// With `observability` on, the share of its requests and events that are logged though they don't fail.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub logged_share: Option<f64>,
+    /// With `observability.traces` on, the share of its invocations whose spans go to the collector.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub traced_share: Option<f64>,
 }
 
 impl Function {
@@ -87,10 +115,12 @@ impl Function {
             deployment: Vec::new(),
             crons: Vec::new(),
             subdomain: true,
+            previews: None,
             created_ms: 0,
             modified_ms: 0,
             history: None,
             logged_share: None,
+            traced_share: None,
         }
     }
 
@@ -151,11 +181,4 @@ impl Detail {
             Self::Resource(resource) => resource.function,
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Token {
-    pub hash: Digest,
-    pub tenant: TenantId,
-    pub created_ms: u64,
 }

@@ -77,11 +77,22 @@ impl<'de> Visitor<'de> for KindReader {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum SpeltResource {
-    Kv { alias: Option<String> },
+    Kv {
+        alias: Option<String>,
+    },
     R2,
     Queue(Queue),
-    D1 { alias: Option<String> },
-    Open { kind: Kind, alias: Option<String>, function: Option<FunctionId>, settings: Settings },
+    D1 {
+        alias: Option<String>,
+    },
+    Open {
+        kind: Kind,
+        alias: Option<String>,
+        function: Option<FunctionId>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        hosts: Vec<String>,
+        settings: Settings,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -124,8 +135,8 @@ impl ResourceDetail {
 impl From<ResourceDetail> for SpeltResource {
     fn from(detail: ResourceDetail) -> Self {
         let old = detail.as_in_0_3();
-        let ResourceDetail { kind, alias, function, settings } = detail;
-        old.unwrap_or(Self::Open { kind, alias, function, settings })
+        let ResourceDetail { kind, alias, function, hosts, settings } = detail;
+        old.unwrap_or(Self::Open { kind, alias, function, hosts, settings })
     }
 }
 
@@ -140,8 +151,8 @@ impl From<SpeltResource> for ResourceDetail {
                 ..Self::new(QUEUE)
             },
             SpeltResource::D1 { alias } => Self { alias, ..Self::new(D1) },
-            SpeltResource::Open { kind, alias, function, settings } => {
-                Self { kind, alias, function, settings }
+            SpeltResource::Open { kind, alias, function, hosts, settings } => {
+                Self { kind, alias, function, hosts, settings }
             }
         }
     }

@@ -29,6 +29,7 @@ use leasehold_api::service::Offer;
 use leasehold_member::Owner;
 use leasehold_model::{
     Address, CallError, Format, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant,
+    dispatch, version::Version,
 };
 use leasehold_native::NativeNode;
 use leasehold_runtime::config::CF_HEADER;
@@ -134,13 +135,18 @@ impl Service for Cache {
 }
 
 impl Cache {
-    pub async fn binding(&self, tenant: &Tenant, mut request: Request) -> Response {
+    pub async fn binding(&self, tenant: &Tenant, version: &Version, mut request: Request) -> Response {
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
         let cf = request.headers_mut().remove(CF_HEADER);
         request.headers_mut().remove(TICKET);
         let key = key_of(request.uri().to_string(), cf.as_ref().map_or(b"{}", |cf| cf.as_bytes()));
-        let id = ObjectId(Sha256::digest(format!("{} {name} {key}", tenant.id)).into());
+        // The scripts of a dispatch namespace are strangers to each other, and to their tenant.
+        let owner = match dispatch::namespace_of(&version.function_name) {
+            Some(_) => version.function.to_string(),
+            None => tenant.id.to_string(),
+        };
+        let id = ObjectId(Sha256::digest(format!("{owner} {name} {key}")).into());
         let shard =
             ObjectKey { kind: crate::kv::KIND, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
         let (method, epoch) = (request.method().clone(), self.node.member.epoch(shard));

@@ -8,6 +8,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{Method, StatusCode, request::Parts};
+use leasehold_api::service::{note, save_entry};
 use leasehold_model::json::from_javascript;
 use serde::{
     Deserialize, Serialize,
@@ -89,10 +90,14 @@ impl Kv {
             }
             (&Method::PUT, "bulk", "") => {
                 let (pairs, done) = bulk(&body.read_all(BULK_BYTES).await?)?;
+                pairs.iter().for_each(|pair: &Pair| note(&pair.key));
+                save_entry().await?;
                 self.put_many(table, pairs).await.map(|()| done)
             }
             (&Method::DELETE, "bulk", "") | (&Method::POST, "bulk", "delete") => {
                 let (keys, done) = bulk(&body.read_all(BULK_BYTES).await?)?;
+                keys.iter().for_each(|key: &String| note(key));
+                save_entry().await?;
                 self.delete(table, keys).await.map(|()| done)
             }
             _ => Err(Error::no_route()),

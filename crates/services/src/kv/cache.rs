@@ -29,7 +29,7 @@ const OWNER_PATIENCE: Duration = Duration::from_secs(1);
 type Answer = Option<Arc<Entry>>;
 type Load = Shared<BoxFuture<'static, Result<Answer, Failure>>>;
 
-pub(super) struct Found {
+pub(crate) struct Found {
     pub entry: Answer,
     pub hit: bool,
 }
@@ -40,7 +40,7 @@ struct Slot {
     loading: Option<(Tick, Load)>,
 }
 
-pub(super) struct ReadCache<K> {
+pub(crate) struct ReadCache<K> {
     env: Env,
     slots: Lru<K, Arc<Mutex<Slot>>>,
 }

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::{Stream, stream::BoxStream};
 use leasehold_model::Shares;
 
+pub(crate) use self::cache::ReadCache;
 pub use self::{
     api::fuzz,
     news::{KvNews, KvWrites, Running},
@@ -22,7 +23,7 @@ pub use self::{
 };
 use self::{
     bulk::BULK_BYTES,
-    cache::{Found, ReadCache},
+    cache::Found,
     news::CacheKey,
     rules::{BulkGet, Put, VALUE_BYTES, check_key, metadata},
 };

@@ -246,7 +246,7 @@ impl Instance<'_> {
             _ if !self.has_room_for(0) && name.kind != StepKind::Rollback => {
                 Some(Answer::Refused(too_much()))
             }
-            _ if crate::capacity::is_full(self.turn)? => {
+            _ if crate::capacity::is_over_quota(self.turn) || crate::capacity::is_full(self.turn)? => {
                 Some(self.pending(Some(self.turn.now_ms + FULL_WAIT_MS))?)
             }
             _ => None,

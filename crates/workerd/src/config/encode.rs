@@ -13,6 +13,8 @@ use super::{
     tree::{Config, External, Service, Source, Storage, Target, Value, Worker},
 };
 
+const SPAN_BATCH_MS: u32 = 200;
+
 impl Config {
     /// The bytes that `workerd serve --binary` reads.
     pub fn encode(&self) -> Vec<u8> {
@@ -30,6 +32,13 @@ impl Config {
                 to.set_es_module(text::Reader(&module.source));
             },
         );
+        if let Some((collector, share)) = &self.tracing {
+            let mut tracing = config.reborrow().init_tracing();
+            tracing.set_protocol(schema::tracing_options::Protocol::HttpJson);
+            tracing.set_sample_ratio(*share);
+            tracing.set_batch_delay(SPAN_BATCH_MS);
+            target(tracing.init_otlp(), collector);
+        }
         config.init_logging().set_structured_logging(true);
         capnp::serialize::write_message_to_words(&message)
     }
@@ -73,8 +82,7 @@ fn external(mut to: schema::external_server::Builder, external: &External) {
     to.set_address(&external.address);
     let mut http = to.init_http();
     http.set_style(Style::Proxy);
-    // The node reads the options of an outbound `fetch`, to say which it can't honour, and a cache's key.
-    if external.headers.iter().any(|(_, channel)| [super::OUTBOUND, super::CACHE].contains(&&**channel)) {
+    if external.sends_cf {
         http.set_cf_blob_header(CF_HEADER);
     }
     if let Some(host) = &external.capnp_connect_host {
@@ -181,6 +189,7 @@ fn binding(mut to: schema::worker::binding::Builder, (name, value): &(String, Va
             }
             list(inner, |n| wrapped.init_inner_bindings(n), binding);
         }
+        Value::Loader { memory_mb } => to.init_worker_loader().init_limits().set_memory_mb(*memory_mb),
         Value::DebugPort => to.set_workerd_debug_port(()),
     }
 }

@@ -51,6 +51,7 @@ pub const CHANNEL_HEADER: &str = "leasehold-channel";
 pub const OUTBOUND: &str = "outbound";
 pub const CACHE: &str = "cache";
 pub const TAIL: &str = "tail";
+pub const SPANS: &str = "spans";
 
 /// The compatibility date of our own workers.
 const GLUE_DATE: &str = "2026-01-01";
@@ -116,6 +117,12 @@ impl Role {
         }
     }
 
+    /// Whether workerd's spans show the function's own invocations. A driver's would show its talk with the node.
+    pub fn has_spans(self) -> bool {
+        matches!(self, Self::Requests { .. } | Self::Events { .. } | Self::Objects)
+    }
+
+    /// Whether the process reports each event, for `wrangler tail`.
     pub fn is_traced(self) -> bool {
         matches!(
             self,
@@ -142,8 +149,8 @@ pub struct Plan<'a> {
     pub version: &'a Version,
     pub tenant: &'a Tenant,
     pub role: Role,
-    /// Whether the process reports each event, for `wrangler tail`.
-    pub traced: bool,
+    /// The share of invocations whose spans go to the node.
+    pub traced_share: Option<f64>,
     /// Where the databases lie, for [`Role::Objects`].
     pub objects: Option<&'a Path>,
     pub wirings: Wirings,
@@ -202,7 +209,11 @@ impl Plan<'_> {
         if role != Role::Check {
             afterwork::wire(&mut worker, &mut config);
         }
-        if self.traced {
+        if let Some(share) = self.traced_share {
+            config.tracing = Some((config.channel(SPANS), share));
+            calls::put_rays_on_spans(&mut worker);
+        }
+        if role.is_traced() {
             config.add_tail(&mut worker);
         }
         match role {
@@ -225,11 +236,17 @@ impl Config {
 
     /// Adds a service whose requests reach the node under `name`.
     fn channel(&mut self, name: &str) -> Target {
+        // The node reads the options of an outbound `fetch`, to say which it can't honour, and a cache's key.
+        self.channel_with(name, [OUTBOUND, CACHE].contains(&name))
+    }
+
+    fn channel_with(&mut self, name: &str, sends_cf: bool) -> Target {
         let service = channel_service(name);
         let external = External {
             address: format!("unix:{NODE_SOCKET}"),
             headers: vec![(CHANNEL_HEADER.into(), name.into())],
             capnp_connect_host: None,
+            sends_cf,
         };
         self.services.push((service.clone(), Service::External(external)));
         Target::service(&service)

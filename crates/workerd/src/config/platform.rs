@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::{Config, Extension, Source, Target, Value, Worker, prepend};
 
-/// How a process makes a service's binding. Either way, it is given a channel to the service.
+/// How a process makes a service's binding.
 #[derive(Clone, Copy)]
 pub enum Wiring {
     /// workerd has one of its own.
@@ -18,6 +18,10 @@ pub enum Wiring {
     /// The source of a module that exports `make({ node }, waitUntil)`. A service-worker script gets
     /// it on its first line, so it imports nothing, and its comments have lines to themselves.
     Glue(&'static str),
+    /// The same, but it gets workerd's `loader` of Workers in place of a channel to the service.
+    Loader(&'static str),
+    /// It gives stubs, so the call path makes it. Its channel carries only their requests for assets.
+    Stubs,
 }
 
 impl Value {
@@ -55,6 +59,14 @@ pub(super) fn wire(worker: &mut Worker, config: &mut Config, version: &Version, 
                     continue;
                 }
                 Some(Wiring::Glue(glue)) => (glue, "node", Value::Service(node())),
+                Some(Wiring::Loader(glue)) => {
+                    worker.loads_code = true;
+                    (glue, "loader", Value::Loader { memory_mb: worker.memory_mb })
+                }
+                Some(Wiring::Stubs) => {
+                    config.channel_with(&position.to_string(), true);
+                    continue;
+                }
                 None => missing(&binding.r#type),
             },
             Binding::Missing { kind } => missing(kind),

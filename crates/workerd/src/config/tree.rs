@@ -10,6 +10,8 @@ pub struct Config {
     /// The name of a unix socket in the process's folder, and what answers HTTP on it.
     pub sockets: Vec<(String, Target)>,
     pub extensions: Vec<Extension>,
+    /// Where spans go, and the share of invocations that have any.
+    pub tracing: Option<(Target, f64)>,
 }
 
 pub enum Service {
@@ -29,6 +31,8 @@ pub struct External {
     pub headers: Vec<(String, String)>,
     /// The host whose `CONNECT` opens a Cap'n Proto connection, for RPC.
     pub capnp_connect_host: Option<String>,
+    /// Whether a request's `cf` goes with it, in a header.
+    pub sends_cf: bool,
 }
 
 pub struct Worker {
@@ -44,6 +48,8 @@ pub struct Worker {
     pub tails: Vec<Target>,
     /// Zero for no limit.
     pub memory_mb: u32,
+    /// Whether it can start further isolates, which have none of the glue.
+    pub loads_code: bool,
 }
 
 impl Worker {
@@ -68,6 +74,7 @@ impl Worker {
             cache: None,
             tails: Vec::new(),
             memory_mb: 0,
+            loads_code: false,
         }
     }
 }
@@ -120,6 +127,10 @@ pub enum Value {
         inner: Vec<(String, Value)>,
     },
     DebugPort,
+    Loader {
+        /// For each Worker that it loads.
+        memory_mb: u32,
+    },
 }
 
 #[derive(Clone, Default)]

@@ -153,6 +153,32 @@ async fn every_service_forgets_what_is_deleted_and_erases_it_even_after_a_failov
     join_all(probes.iter().map(|probe| has_nothing(probe, &namesake))).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn every_service_is_counted_and_keeps_to_a_quota() {
+    let (owner, fleet, mut probes) = marked().await;
+    probes.retain(|probe| probe.saves() && probe.service.offer.resource.is_some());
+    // What only the API can write is a setting, such as a secret that must be replaced.
+    probes.retain(|probe| probe.config().writes.is_empty());
+    owner.ask("PUT", "/storage/kv/namespaces/kv/values/ballast", &json!("x".repeat(1 << 20))).await.ok();
+    // Each change waits until every node has it, and so the verdict before it.
+    let limit = async || succeeds(fleet.run(&["tenant", "limits", "owner", "--storage-mb=1"]).await, "");
+    eventually("it is over", async || limit().await.contains("over quota").then_some(())).await;
+    let check = async |probe: &Probe| {
+        let refusal = owner.app(&probe.name).get("/refusal/later").await.text();
+        assert!(refusal.contains("over its storage quota"), "{}: {refusal}", probe.name);
+        assert_eq!(probe.read(&owner, "later").await, Some(false), "{}", probe.name);
+        assert_ne!(probe.read(&owner, MARK).await, Some(false), "{}", probe.name);
+        let is_counted = async || {
+            let row = owner.get("/usage?by=total").await.json()["result"]["rows"][0].take();
+            ["operations", "stored_bytes"].iter().all(|of| row[of][probe.service.name].is_u64()).then_some(())
+        };
+        eventually(&format!("{} is counted", probe.name), is_counted).await;
+    };
+    join_all(probes.iter().map(check)).await;
+    let export = owner.ask("POST", "/d1/database/d1/export", &json!({"output_format": "polling"})).await;
+    assert_eq!(export.json()["result"]["status"], "complete", "{}", export.text());
+}
+
 async fn has_nothing(probe: &Probe, tenant: &Tenant) {
     probe.deploy(tenant).await;
     assert_ne!(probe.read(tenant, MARK).await, Some(true), "{} shows another tenant's data", probe.name);
@@ -166,7 +192,7 @@ async fn no_service_lets_one_tenant_reach_another() {
         let id = match probe.service.offer.resource.filter(|_| !probe.saves()) {
             Some(of) => {
                 let shown = owner.get(&format!("{}/{}", of.path, probe.name)).await.ok().json();
-                shown["result"]["id"].as_str().unwrap().to_owned()
+                ["id", "namespace_id"].iter().find_map(|id| shown["result"][id].as_str()).unwrap().to_owned()
             }
             None => saved(&fleet.minio, &fleet.minio.url(), probe).await.unwrap_or_default(),
         };
@@ -224,7 +250,7 @@ async fn every_binding_has_cloudflares_class_and_is_shown_as_it_was_written() {
         upload(probe.script(Some(first.clone()))).await.unwrap();
         assert_eq!(shown().await, first);
 
-        if let Wiring::Glue(_) = of.wiring {
+        if let Wiring::Glue(_) | Wiring::Loader(_) = of.wiring {
             let code =
                 "addEventListener('fetch', (it) => it.respondWith(Response.json(IT.constructor.name)))";
             let mut script = Script::new(&probe.name, code).binding(first.clone());

@@ -13,6 +13,7 @@ export default {
   async fetch(request, env) {
     const [, verb, mark] = new URL(request.url).pathname.split("/");
     if (verb === "class") return Response.json(env.IT.constructor.name);
+    if (verb === "refusal") return new Response(await probe.write(env, mark).then(() => "", String));
     const result = await probe[verb]?.(env, mark);
     return Response.json(verb === "read" ? (result ?? null) : null);
   },
@@ -32,6 +33,10 @@ pub struct Config {
     pub class: Option<String>,
     /// What follows the deploy: each a method, a path within the account, and a body.
     pub requests: Vec<(String, String, Value)>,
+    /// The requests that write `$mark`, if a function can't.
+    pub writes: Vec<(String, String, Value)>,
+    /// Whether a mark is written by uploading a script of that name to its resource.
+    pub marks_are_scripts: bool,
     /// Paths within the account that show its data.
     pub reads: Vec<String>,
     /// What `leasehold export` calls its objects, if that is not `$name`.
@@ -155,7 +160,15 @@ impl Probe {
 
     /// Writes a mark and sees it. A service that saves nothing may forget at any time, so it has several tries.
     pub async fn write(&self, tenant: &Tenant, mark: &str) {
+        if self.config().marks_are_scripts {
+            let script = Script::new(mark, "export default { fetch: () => new Response() }");
+            tenant.account.upload(&client(), &script.in_namespace(&self.name)).await.unwrap();
+        }
         let attempt = async || {
+            for (method, path, body) in self.config().writes {
+                let body = body.to_string().replace("$mark", mark).parse().unwrap();
+                tenant.ask(&method, &path, &body).await.ok();
+            }
             tenant.app(&self.name).get(&format!("/write/{mark}")).await.ok();
             let is_seen = self.read(tenant, mark).await != Some(false);
             assert!(is_seen || !self.saves(), "{} doesn't show what it was given", self.name);

@@ -18,6 +18,7 @@ mod nodes;
 mod overload;
 mod regions;
 mod restarts;
+mod rotation;
 mod saturation;
 pub mod scribes;
 mod services;

@@ -14,6 +14,7 @@ mod disk_shares;
 mod email;
 mod hyperdrive;
 mod kv;
+mod loader;
 mod odd_values;
 mod queue_backlog;
 mod queue_losses;
@@ -21,6 +22,8 @@ mod queue_repeats;
 mod queues;
 mod r2;
 mod r2_deletion;
+mod r2_s3;
+pub mod secrets_store;
 mod workflows;
 
 use futures::future::join_all;

@@ -1,12 +1,18 @@
 //! The real Wrangler against a running cluster, set up as a tenant would: with the three variables.
 //! Every scenario runs on the pinned release with the system's Node, and on the newest with Node 24.
 
+mod buckets;
 mod classes;
 mod data;
+mod dispatch;
 mod email;
 mod hyperdrive;
+mod pages;
+mod previews;
 mod releases;
 mod resources;
+mod secrets_store;
+mod tokens;
 mod traffic;
 mod workflows;
 

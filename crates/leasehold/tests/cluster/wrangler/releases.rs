@@ -12,6 +12,7 @@ on_both_releases!(
     secrets,
     refusals_change_nothing,
     deletion,
+    source_maps,
     every_kind_of_upload_names_what_has_no_effect,
     a_field_handler_or_rule_that_nothing_reads_is_named
 );
@@ -40,6 +41,33 @@ async fn environments_and_modules(project: Project) {
 
     project.folder.write(".env", "CLOUDFLARE_EMAIL=me@example.com\nCLOUDFLARE_API_KEY=old\n");
     project.refused("deploy", "CLOUDFLARE_API_KEY was sent in its place").await;
+}
+
+async fn source_maps(project: Project) {
+    project.configure("shop", json!({ "upload_source_maps": true, "minify": true }));
+    let cart = "type Cart = string;\n\nexport function checkOut(cart: Cart) {\n  throw new Error(`no cart ${cart}`);\n}";
+    project.folder.write("cart.ts", cart);
+    let index =
+        "import { checkOut } from './cart';\nexport default { fetch(_, env) {\n  checkOut(env.KEY);\n} };";
+    project.folder.write("index.js", index);
+    assert!(!project.run("deploy").await.contains("WARNING"));
+    project.app("shop").get("/").await;
+    // It makes a version with no upload.
+    project.feed("secret put KEY", "seven").await;
+    project.app("shop").get("/").await;
+    let printed = leasehold_testbed::eventually("both exceptions", async || {
+        let found = project.cluster.run(&["logs", "--tenant=acme", "--search=no cart"]).await;
+        Some(leasehold_testbed::succeeds(found, "")).filter(|it| it.matches("no cart").count() == 2)
+    });
+    let printed = printed.await;
+    assert_eq!(["cart.ts:4:9)", "index.js:3:3)"].map(|it| printed.matches(it).count()), [2, 2], "{printed}");
+
+    project.run("delete --force").await;
+    let is_erased = async || {
+        let files = project.cluster.minio.list().await;
+        files.iter().all(|(key, _)| !key.contains("source-maps/")).then_some(())
+    };
+    leasehold_testbed::eventually("the maps go with their function", is_erased).await;
 }
 
 async fn versions_and_rollback(project: Project) {
@@ -152,7 +180,6 @@ async fn every_kind_of_upload_names_what_has_no_effect(project: Project) {
         "observability": { "enabled": true },
         "images": { "binding": "IMAGES" },
         // Wrangler looks for these before it uploads.
-        "dispatch_namespaces": [{ "binding": "USERS", "namespace": "users" }],
         "ai_search_namespaces": [{ "binding": "SEARCH", "namespace": "default" }],
         "agent_memory": [{ "binding": "AGENTS", "namespace": "agents" }],
     });
@@ -162,13 +189,10 @@ async fn every_kind_of_upload_names_what_has_no_effect(project: Project) {
     for command in ["deploy", "deploy", "versions upload"] {
         let printed = project.run(command).await;
         assert!(printed.contains("Leasehold: cache, limits.subrequests"), "{printed}");
-        assert!(
-            printed.contains("IMAGES (images), SEARCH (ai_search_namespace), USERS (dispatch_namespace)"),
-            "{printed}"
-        );
-        // These two are no part of a version.
-        let names_the_rest = printed.contains(", logpush.") && printed.contains("collector: observability");
-        assert_eq!(names_the_rest, command == "deploy", "{printed}");
+        assert!(printed.contains("IMAGES (images), SEARCH (ai_search_namespace)"), "{printed}");
+        assert!(!printed.contains("observability"), "{printed}");
+        // It is no part of a version.
+        assert_eq!(printed.contains(", logpush."), command == "deploy", "{printed}");
     }
     project.configure("shop", json!({}));
     assert!(!project.run("deploy").await.contains("WARNING"));
@@ -199,7 +223,7 @@ async fn a_field_handler_or_rule_that_nothing_reads_is_named(project: Project) {
 
     let mut config = plain;
     config["observability"] = json!({ "logs": { "enabled": false, "destinations": ["archive"] } });
-    config["preview_urls"] = json!(true);
+    config["routes"] = json!([{ "pattern": "example.com", "custom_domain": true, "previews_enabled": true }]);
     let next = json!({ "limits": { "next_year": 1 }, "code_update_strategy": { "mode": "deferred", "max_delay": 5 } });
     config["unsafe"] = json!({ "metadata": next });
     project.configure("shop", config);
@@ -215,6 +239,5 @@ async fn a_field_handler_or_rule_that_nothing_reads_is_named(project: Project) {
     ] {
         assert!(printed.contains(said), "{printed}");
     }
-    assert!(kept().await.contains("no effect on Leasehold: preview_urls."), "{}", kept().await);
-    assert!(project.run("versions upload --preview-alias next").await.contains("annotations.workers/alias"));
+    assert!(kept().await.contains("no effect on Leasehold: origins.previews_enabled."), "{}", kept().await);
 }

@@ -1,6 +1,9 @@
 //! Routes, custom domains, schedules, static assets and tails.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use leasehold_testbed::{Reply, api_result, client, eventually, reqwest::Method};
 use serde_json::{Value, json};
@@ -8,7 +11,12 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::{Project, on_both_releases};
 
-on_both_releases!(routes_and_schedules, static_assets, tail_hears_every_node, tail_hears_objects);
+on_both_releases!(
+    routes_and_schedules,
+    static_assets,
+    tail_hears_every_node,
+    tail_hears_objects_and_resets_none
+);
 
 async fn routes_and_schedules(project: Project) {
     let at = async |host: &str, path: &str| {
@@ -112,7 +120,7 @@ async fn tail_hears_every_node(project: Project) {
     .await;
 }
 
-async fn tail_hears_objects(project: Project) {
+async fn tail_hears_objects_and_resets_none(project: Project) {
     let bindings = json!({ "bindings": [{ "name": "SEATS", "class_name": "Seats" }] });
     let migrations = json!([{ "tag": "1", "new_sqlite_classes": ["Seats"] }]);
     project.configure("shop", json!({ "durable_objects": bindings, "migrations": migrations }));
@@ -120,47 +128,45 @@ async fn tail_hears_objects(project: Project) {
         "index.js",
         "import { DurableObject } from 'cloudflare:workers';
          export class Seats extends DurableObject {
+           instance = crypto.randomUUID();
            fetch({ url }) {
              if (url.endsWith('8')) throw new RangeError('sold out');
              console.log({ row: 7 });
-             return new Response('', { status: 201 });
+             return new Response(this.instance);
            }
-           book() {}
+           book() { throw new TypeError('no such seat') }
            async wind() { await this.ctx.storage.setAlarm(Date.now()) }
            alarm() { console.log('rang') }
          }
          export default { async fetch(_, { SEATS }) {
-           await SEATS.getByName('a').book();
-           // workerd gives a line to its object's newest event, so the alarm has an object to itself.
-           await SEATS.getByName(crypto.randomUUID()).wind();
+           await SEATS.getByName('a').book().catch(() => {});
+           await SEATS.getByName('a').wind();
            await SEATS.getByName('a').fetch('http://seats/8').catch(() => {});
            return SEATS.getByName('a').fetch('http://seats/7');
          } }",
     );
     project.run("deploy").await;
-    assert_eq!(project.app("shop").get("/").await.status, 201);
+    let instance = project.app("shop").get("/").await.ok().text();
 
     let mut tail = project.command("tail --format json").spawn().unwrap();
     let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines();
-    let mut printed = String::new();
-    eventually("the tail has heard a request, a call and an alarm", async || {
-        project.app("shop").get("/").await;
+    let (mut printed, mut heard_since) = (String::new(), None);
+    eventually("the tail has heard lines, exceptions and an alarm for a while", async || {
+        assert_eq!(project.app("shop").get("/").await.ok().text(), instance);
         while let Ok(line) = tokio::time::timeout(Duration::from_millis(200), lines.next_line()).await {
             printed += &line.unwrap().expect("the tail ended");
         }
-        assert!(!printed.contains("http://glue") && !printed.contains("http://wake"), "{printed}");
+        assert!(!printed.contains("http://glue") && !printed.contains("\\u001e"), "{printed}");
         let events = serde_json::Deserializer::from_str(&printed).into_iter::<Value>();
-        let events: Vec<_> = events.map_while(Result::ok).filter(|it| it["entrypoint"] == "Seats").collect();
-        let find = |path, value: Value| events.iter().find(|it| it.pointer(path) == Some(&value));
-        let request = find("/event/request/url", json!("http://seats/7"))?;
-        assert_eq!(
-            (&request["outcome"], &request["event"]["response"]["status"]),
-            (&json!("ok"), &json!(201))
-        );
-        assert_eq!(request["logs"][0]["message"], json!([{ "row": 7 }]));
-        assert_eq!(find("/outcome", json!("exception"))?["exceptions"][0]["message"], "sold out");
-        find("/event/rpcMethod", json!("book"))?;
-        find("/logs/0/message/0", json!("rang"))?["event"].get("scheduledTime").map(drop)
+        let events: Vec<_> = events.map_while(Result::ok).collect();
+        let find = |path, value: &str| events.iter().find(|it| it.pointer(path) == Some(&json!(value)));
+        let line = find("/logs/0/message/0", "{ row: 7 }")?;
+        assert_eq!([&line["entrypoint"], &line["object"]], ["Seats", "a"]);
+        assert_eq!(find("/exceptions/0/message", "sold out")?["exceptions"][0]["name"], "RangeError");
+        assert_eq!(find("/exceptions/0/message", "no such seat")?["outcome"], "exception");
+        find("/logs/0/message/0", "rang")?;
+        events.iter().find(|it| it["event"]["scheduledTime"].is_string() && it["outcome"] == "ok")?;
+        (heard_since.get_or_insert_with(Instant::now).elapsed() > Duration::from_secs(2)).then_some(())
     })
     .await;
 }
