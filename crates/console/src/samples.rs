@@ -123,6 +123,8 @@ pub struct Levels {
     pub unsaved_seconds: u64,
     /// For how long no leader has renewed its lease.
     pub unrenewed_seconds: u64,
+    /// What work waits for cores and processes.
+    pub delay_micros: u64,
     /// The shards that a recorded loss bars.
     pub barred_shards: u64,
     /// How often it has lately failed to read an object's stored state.
@@ -175,7 +177,8 @@ impl Reading {
             text.lines().filter_map(|line| line.strip_prefix("leasehold_")?.rsplit_once(' '))
         {
             let (name, labels) = series.split_once('{').unwrap_or((series, ""));
-            reading.take(name, labels, value.parse::<f64>().unwrap_or_default() as u64);
+            let scale = if name == "delay_seconds" { 1e6 } else { 1.0 };
+            reading.take(name, labels, (scale * value.parse::<f64>().unwrap_or_default()) as u64);
         }
         reading
     }
@@ -207,6 +210,7 @@ impl Reading {
             "write_request_seconds_bucket" => bucket(&mut counts.write_time),
             "log_failing_seconds" => self.levels.unsaved_seconds = value,
             "lease_unrenewed_seconds" => self.levels.unrenewed_seconds = value,
+            "delay_seconds" => self.levels.delay_micros = value,
             "barred_shards" => self.levels.barred_shards = value,
             "object_unreadable_total" => counts.unreadable += value,
             "storage_records_total" => counts.writes += value,

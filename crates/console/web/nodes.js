@@ -115,6 +115,7 @@ export function showNodes(processes) {
     ["Processes", "number", (node) => count(node.processes)],
     ["Their memory", "number", (node) => megabytes(node.memory_bytes)],
     ["Lease renewed", "number", ({ silent_ms: ms }) => (ms === undefined ? "–" : `${(ms / 1000).toFixed(1)} s ago`)],
+    ["Delay", "number", ({ delay_micros: micros }) => duration(micros === undefined ? undefined : micros / 1000)],
     ["Log lag", "number", (node) => duration(node.log_lag_ms)],
     ["Store p99", "number", (node) => duration(node.store_time?.p99_ms)],
     ["Release", "number quiet", (node) => node.release ?? "–"],

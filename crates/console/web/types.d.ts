@@ -80,6 +80,7 @@ interface Vitals extends Rates {
   memory_bytes: number;
   unsaved_seconds: number;
   unrenewed_seconds: number;
+  delay_micros: number;
   barred_shards: number;
   unreadable: number;
 }

@@ -251,6 +251,9 @@ pub struct Measured {
     pub memory_budget_mb: f32,
     /// Of the node's own process.
     pub own_cpu: f32,
+    /// As it stands when the report is made. A node of 0.5.0 has none.
+    #[serde(default)]
+    pub delay: leasehold_model::Delay,
     /// Of the processes that host no objects.
     pub stateless_cpu: f32,
     /// By the group of each process's tenant.

@@ -126,6 +126,7 @@ fn print(status: &Status, figures: &Figures) {
             vital(|vitals| Some(vitals.levels.objects.to_string())),
             vital(|vitals| Some(format!("{:.0}", vitals.rates.requests))),
             vital(|vitals| Some(format!("{:.0}", vitals.rates.writes))),
+            vital(|vitals| Some(format!("{:.0} ms", vitals.levels.delay_micros as f64 / 1000.0))),
             format!("{log_lag_ms} ms"),
             vital(|vitals| {
                 vitals.rates.store_time.map(|time| format!("{:.1} / {:.1} ms", time.p50_ms, time.p99_ms))
@@ -143,6 +144,7 @@ fn print(status: &Status, figures: &Figures) {
             "OBJECTS",
             "REQUESTS/S",
             "WRITES/S",
+            "DELAY",
             "LOG LAG",
             "STORE P50 / P99",
             "RELEASE",

@@ -4,6 +4,7 @@
 
 mod cache;
 pub mod catalog;
+mod delay;
 pub mod dispatch;
 mod env;
 mod flaws;
@@ -22,6 +23,7 @@ mod transport;
 pub mod version;
 
 pub use cache::{LoadingLru, Lru};
+pub use delay::Delay;
 pub use env::{Env, Machine, Task, Tick, TimedOut};
 pub use flaws::*;
 pub use format::{Format, FormatTooLow};

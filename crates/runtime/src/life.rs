@@ -301,6 +301,11 @@ impl Life {
         }
     }
 
+    /// How many requests, calls and socket messages it has been given.
+    pub fn arrivals(&self) -> u64 {
+        self.requests.load(Relaxed) + self.events.0.load(Relaxed)
+    }
+
     pub fn takes_requests(&self) -> bool {
         matches!(self.role, Role::Requests { .. })
     }

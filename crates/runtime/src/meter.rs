@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use leasehold_model::TenantId;
+use leasehold_model::{Delay, TenantId};
 
 use crate::{ProcessId, Runtimes};
 
@@ -29,6 +29,10 @@ impl Meter {
 
     pub fn memory_budget_bytes(&self) -> u64 {
         self.runtimes.pool.launcher.options.memory_budget_bytes
+    }
+
+    pub fn delay(&self) -> Delay {
+        self.runtimes.delay()
     }
 
     /// It makes two system calls for each process.

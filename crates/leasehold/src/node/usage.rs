@@ -45,6 +45,7 @@ impl Gauge {
         let own_before = std::mem::replace(&mut self.own, own_cpu());
         let mut measured = Measured {
             own_cpu: self.own.saturating_sub(own_before).div_duration_f32(period),
+            delay: self.meter.delay(),
             memory_budget_mb: self.meter.memory_budget_bytes() as f32 / MEGABYTE,
             ..Measured::default()
         };

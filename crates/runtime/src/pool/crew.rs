@@ -104,7 +104,7 @@ impl Crew {
         self.stateless().filter_map(|runner| runner.reception.get())
     }
 
-    fn serving(&self) -> impl Iterator<Item = &Arc<Reception>> {
+    pub fn serving(&self) -> impl Iterator<Item = &Arc<Reception>> {
         self.stateless().filter_map(|runner| runner.serving())
     }
 }

@@ -12,10 +12,12 @@
 //! | `start` | When a start has its memory and its turn |
 //! | `ledger`, `budget`, `memory` | What memory is in use, and who gives way |
 //! | `notice` | How a process with objects is asked to |
+//! | `delay` | How long work is waiting for cores and processes |
 
 mod afterwork;
 mod budget;
 mod crew;
+mod delay;
 mod ledger;
 mod limits;
 mod memory;
@@ -42,7 +44,7 @@ pub use start::HostStart;
 use tokio::sync::Notify;
 
 pub(crate) use self::afterwork::Afterwork;
-use self::{crew::Crew, ledger::Ledger, memory::CrowdedOut};
+use self::{crew::Crew, delay::Delays, ledger::Ledger, memory::CrowdedOut};
 use crate::{Gate, RunError, Versions, config::Role, launcher::Launcher};
 
 type Key = (VersionId, Role);
@@ -59,6 +61,7 @@ pub(crate) struct Pool {
     /// Each tenant's stateless processes beyond the first of a crew.
     extras: Mutex<HashMap<TenantId, usize>>,
     ledger: Arc<Mutex<Ledger>>,
+    delays: Arc<Delays>,
     made_room: Notify,
     gave_notice: Notify,
     /// Versions that are in use and have no process for lack of room, and whether it is for their objects.
@@ -69,6 +72,7 @@ impl Pool {
     pub fn new(launcher: Arc<Launcher>, versions: Versions) -> Arc<Self> {
         Arc::new(Self {
             ledger: Arc::new(Mutex::new(Ledger::new(launcher.options.memory_budget_bytes))),
+            delays: Delays::start(&launcher),
             launcher,
             versions,
             short_of_room: Notify::new(),

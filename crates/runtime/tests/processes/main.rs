@@ -3,6 +3,7 @@
 mod afterwork;
 mod bench;
 mod code;
+mod delay;
 mod evictions;
 mod gate;
 mod limits;
