@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options that were tried, their figures, and what failed. An entry describes the code as it was then, and
 a later one may overturn it. The [internals](../docs/internals/README.md) describe it as it is.
 
-[bugs/](bugs) has one file for each bug that was traced, with its cause and its test. [Known issues](../README.md#known-issues) lists those that are open.
+[bugs/](bugs) has one file for each bug that was traced, with its cause and its test. [Known issues](../docs/known-issues.md) lists those that are open.
 
 ## Storage
 
@@ -30,6 +30,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [What came of the leads on the operator's tools](leads-on-the-tools.md)
 - [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [One format number for the cluster](cluster-format.md)
+- [Rotating the cluster's secret](rotating-the-secret.md)
 
 ## Leases and failover
 
@@ -86,6 +87,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Starting and confining workerd](sandbox.md)
 - [Which of the manual's warnings hide an unsafe default](warnings-and-defaults.md)
 - [Outbound traffic from a process with no network](outbound.md)
+- [Granting a private network to one tenant](granting-networks.md)
 - [Supervising functions](supervising-functions.md)
 - [One pool of processes](one-pool.md)
 - [One memory budget for every kind of process](memory-budget.md)
@@ -103,6 +105,10 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A database has one pool in the whole cluster](hyperdrive.md)
 - [Models and mail come from the operator's servers](ai-and-email.md)
 - [A service is one folder, and the core carries its records unread](one-way-to-add-a-service.md)
+- [R2's S3 API is a front on the binding's calls, and its rules run in the partitions](r2-outside-a-worker.md)
+- [A secrets store is one object, with a number in the catalog](secrets-store.md)
+- [Loaded Workers run in their function's process, with no glue](worker-loader.md)
+- [A dispatched script is a function with a colon in its name](dispatch-namespaces.md)
 
 ## Deploying and operating
 
@@ -112,12 +118,21 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [What Cloudflare's edge does, and workerd doesn't](standing-in-for-the-edge.md)
 - [A field that nothing reads is a warning](unread-fields.md)
 - [The console: figures from the nodes themselves](console.md)
+- [Stored logs](stored-logs.md)
+- [Usage is kept as running totals, and a quota's verdict in the catalog](usage.md)
+- [Automatic certificates](automatic-certificates.md)
+- [A host for each version](previews.md)
+- [Moving a tenant to another region](moving-a-tenant.md)
+- [An image and a manifest](containers.md)
+- [Trying to break access, pacing, trust, certificates and history](testing-new-mechanisms.md)
 - [A manual for tasks](the-manual.md)
 
 ## Speed
 
 - [Benchmarking against the peer](benchmarking.md)
 - [The baseline for speed work](baseline.md)
+- [Fewer wake-ups, and fewer small pages](fewer-wake-ups.md)
+- [What is left at the peak](at-the-peak.md)
 - [Where the on-sale's time goes](on-sale-profile.md)
 - [Many quiet functions: what a request costs, and what it could](many-tenants.md)
 - [Cold processes: huge pages, or fewer processes](huge-pages.md)
