@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use leasehold_member::RouteError;
 use parking_lot::Mutex;
 
-use crate::{Cluster, ProcessId, executor::WORLD, host::Call};
+use crate::{Cluster, ProcessId, dice::Dice, executor::WORLD, host::Call};
 
 /// A call that takes longer was held up.
 const PROMPT: Duration = Duration::from_millis(500);
@@ -37,13 +37,13 @@ impl Clients {
     pub fn start(cluster: &Arc<Cluster>, calls_per_second: u64, writes: u64) -> Self {
         let tally = Tally { confirmed: vec![Vec::new(); cluster.shape.objects], ..Tally::default() };
         let clients = Self { cluster: cluster.clone(), tally: Arc::new(tally.into()) };
-        let (this, sim) = (clients.clone(), cluster.sim.clone());
+        let (this, sim, dice) = (clients.clone(), cluster.sim.clone(), cluster.clients_dice.fork());
         cluster.sim.spawn(WORLD, async move {
             while !this.tally.lock().is_stopped {
                 if sim.now() >= this.tally.lock().rests_until {
-                    sim.spawn(WORLD, this.clone().call_once(writes));
+                    sim.spawn(WORLD, this.clone().call_once(dice.fork(), writes));
                 }
-                sim.sleep(sim.dice.millis(0..2000) / calls_per_second as u32).await;
+                sim.sleep(dice.millis(0..2000) / calls_per_second as u32).await;
             }
         });
         clients
@@ -100,18 +100,18 @@ impl Clients {
         self.tally.lock().confirmed.iter().filter_map(stall).max().unwrap_or_default()
     }
 
-    async fn call_once(self, writes: u64) {
+    async fn call_once(self, dice: Dice, writes: u64) {
         let Cluster { sim, shape, history, .. } = &*self.cluster;
-        let object = sim.dice.within(0..shape.objects as u64) as usize;
+        let object = dice.within(0..shape.objects as u64) as usize;
         let mut doors = self.cluster.nodes();
         let (number, call) = {
             let mut tally = self.tally.lock();
             doors.retain(|node| !tally.avoided.contains(node));
             doors.retain(|node| !tally.heeds_readiness || self.cluster.member(*node).is_ready());
             tally.next_write += 1;
-            let call = match sim.dice.per_mille(writes) {
+            let call = match dice.per_mille(writes) {
                 false => Call::Read,
-                true if sim.dice.per_mille(30) => Call::SetAlarm,
+                true if dice.per_mille(30) => Call::SetAlarm,
                 true if tally.spreads_writes && tally.next_write.is_multiple_of(2) => {
                     Call::Tell(tally.next_write)
                 }
@@ -121,7 +121,7 @@ impl Clients {
         };
         let sent = sim.now();
         self.tally.lock().disturbed.insert(number, sent);
-        let Some(via) = self.cluster.any(&doors) else { return };
+        let Some(via) = dice.any(&doors) else { return };
         let outcome = self.cluster.call(via, object, call).await;
         if let (Some(Err(RouteError::Unavailable)), Call::Append(write) | Call::Tell(write)) =
             (&outcome, call)

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 use crate::{
     CutKind, ProcessId, Side, Sim, Weather,
+    dice::{Dice, Stream},
     history::History,
     host::{Answer, Call, Failed, Host, Outcome},
     machine::{SimMachine, true_wall_ms},
@@ -98,6 +99,8 @@ pub struct Cluster {
     pub(crate) network: Arc<Network>,
     pub(crate) stores: Vec<Arc<SimStore>>,
     pub(crate) history: Arc<History>,
+    pub(crate) clients_dice: Dice,
+    deploys_dice: Dice,
     objects: Arc<[(ShardId, ObjectKey)]>,
     processes: Mutex<BTreeMap<ProcessId, Running>>,
     measured: Readings,
@@ -132,6 +135,8 @@ impl Cluster {
             stores: (0..shape.regions).map(store).collect(),
             history: History::new(shape.objects).into(),
             objects: (0..shape.objects).map(object).collect(),
+            clients_dice: sim.stream(Stream::Clients),
+            deploys_dice: sim.stream(Stream::Deploys),
             processes: Mutex::default(),
             measured: Readings::default(),
             disks: Mutex::default(),
@@ -174,7 +179,8 @@ impl Cluster {
         let env = Env::new(machine.clone());
         let mut buckets = self.stores.iter().enumerate().map(|(region, store)| {
             let (sim, network, store) = (self.sim.clone(), self.network.clone(), store.clone());
-            Bucket::new(self.bucket_url(region), Arc::new(StoreClient { sim, network, store, process }))
+            let dice = sim.stream(Stream::Store(process, store.process)).into();
+            Bucket::new(self.bucket_url(region), Arc::new(StoreClient { sim, dice, network, store, process }))
         });
         let control =
             Buckets::new(enter_by(&env, &buckets.next().expect("there is a region"), IDENTITY.into()));
@@ -215,6 +221,7 @@ impl Cluster {
         let transport = Arc::new(Socket { cluster: Arc::downgrade(self), process });
         let host = Host {
             sim: self.sim.clone(),
+            dice: self.sim.stream(Stream::Objects(process)).into(),
             member: Member::new(env.clone(), buckets.clone(), transport, config),
             objects: self.objects.clone(),
             history: self.history.clone(),
@@ -361,7 +368,7 @@ impl Cluster {
     pub async fn add_tenant(&self, number: u64) -> bool {
         let (id, group) = (tenant_id(number), GroupId(0));
         let edits = vec![Edit::PutTenant(Tenant::new(id, format!("tenant{number}"), group))];
-        let Some(node) = self.any(&self.nodes()) else { return false };
+        let Some(node) = self.deploys_dice.any(&self.nodes()) else { return false };
         let history = self.history.clone();
         let commit = async move |member: Member| {
             if let Ok(version) = member.commit(Transaction { tenant: id, revision: 0, edits }).await
@@ -375,7 +382,7 @@ impl Cluster {
     }
 
     pub fn any(&self, processes: &[ProcessId]) -> Option<ProcessId> {
-        (!processes.is_empty()).then(|| self.sim.dice.pick(processes))
+        self.sim.dice.any(processes)
     }
 
     /// A call that enters at `via`. The result is `None` if that node dies.

@@ -17,7 +17,7 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 
 use crate::{
-    dice::Dice,
+    dice::{Dice, Stream},
     effort::{Effort, cpu_time},
 };
 
@@ -91,7 +91,9 @@ impl Wake for Wakeup {
 pub struct Sim {
     state: Arc<Mutex<State>>,
     woken: Arc<Mutex<Vec<u64>>>,
+    /// For the plot alone: the cluster's shape, and its faults.
     pub dice: Arc<Dice>,
+    streams_seed: u64,
 }
 
 impl Sim {
@@ -101,13 +103,15 @@ impl Sim {
         main: impl FnOnce(Self) -> F,
     ) -> Result<T, Violation> {
         record_panics();
-        let sim = Self { state: Arc::default(), woken: Arc::default(), dice: Dice::new(seed).into() };
+        let dice = Arc::new(Dice::new(seed));
+        let sim = Self { state: Arc::default(), woken: Arc::default(), streams_seed: dice.next(), dice };
+        let schedule = sim.stream(Stream::Schedule);
         sim.new_process();
         let (done, mut result) = tokio::sync::oneshot::channel();
         sim.spawn(WORLD, main(sim.clone()).map(|value| drop(done.send(value))));
         let mut instant = (Duration::ZERO, 0);
         let outcome = loop {
-            let has_run = sim.step();
+            let has_run = sim.step(&schedule);
             let (at, steps) = (sim.now(), sim.steps());
             instant = if at == instant.0 { instant } else { (at, steps) };
             let what = match (PANIC.take(), result.try_recv()) {
@@ -124,6 +128,11 @@ impl Sim {
         sim.reap();
         STEP.set(None);
         outcome
+    }
+
+    /// A stream from its start, so its user keeps it.
+    pub(crate) fn stream(&self, stream: Stream) -> Dice {
+        stream.dice(self.streams_seed)
     }
 
     pub fn now(&self) -> Duration {
@@ -201,7 +210,7 @@ impl Sim {
     }
 
     /// Polls one task, or moves the clock. Returns false if there is neither to do.
-    fn step(&self) -> bool {
+    fn step(&self, schedule: &Dice) -> bool {
         self.reap();
         // Channels wake their waiters in an order of their own, which must not reach the schedule.
         let mut woken = std::mem::take(&mut *self.woken.lock());
@@ -220,7 +229,7 @@ impl Sim {
             waker.wake();
             return true;
         }
-        let id = state.ready.swap_remove(self.dice.within(0..state.ready.len() as u64) as usize);
+        let id = state.ready.swap_remove(schedule.within(0..state.ready.len() as u64) as usize);
         let Some(task) = state.tasks.get_mut(&id) else { return true };
         task.is_queued = false;
         let process = &mut state.processes[task.process.0];

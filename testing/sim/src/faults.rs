@@ -7,6 +7,7 @@ use leasehold_control::wire::Defect;
 
 use crate::{
     Cluster, CutKind, ProcessId, Side, Weather,
+    dice::Dice,
     executor::WORLD,
     lies::Lie,
     store::{Step, Sting},
@@ -73,20 +74,20 @@ impl Fault {
         ]
     };
 
-    pub async fn strike(self, cluster: Arc<Cluster>) -> Option<()> {
-        let (sim, dice) = (&cluster.sim, &cluster.sim.dice);
+    pub async fn strike(self, cluster: Arc<Cluster>, dice: &Dice) -> Option<()> {
+        let sim = &cluster.sim;
         let time = dice.millis(dice.pick(&[10..1000, 2500..4500, 4000..8000, 8000..20_000]));
         let kind = dice.pick(&[CutKind::Hold, CutKind::Hold, CutKind::Drop, CutKind::Refuse]);
         let object = dice.within(0..cluster.shape.objects as u64) as usize;
-        let (owner, leader) = (cluster.any(&cluster.owners(object)), cluster.any(&cluster.leaders()));
-        let (node, coordinator) = (cluster.any(&cluster.nodes()), cluster.any(&cluster.coordinators()));
+        let (owner, leader) = (dice.any(&cluster.owners(object)), dice.any(&cluster.leaders()));
+        let (node, coordinator) = (dice.any(&cluster.nodes()), dice.any(&cluster.coordinators()));
         let victim = dice.pick(&[owner, owner, node, leader, leader, coordinator]);
         tracing::info!(fault = ?self, ?victim, ?owner, ?leader, ?time, ?kind, "FAULT");
         let cut_off = |process, sides: &[Side]| {
             sides.iter().for_each(|side| cluster.cut_both_ways(Side::One(process), *side, kind, time));
         };
         match self {
-            Self::Kill => crash(&cluster, victim?).await,
+            Self::Kill => crash(&cluster, dice, victim?).await,
             Self::KillEverything => {
                 for process in cluster.nodes().into_iter().chain(cluster.coordinators()) {
                     sim.kill(process);
@@ -95,7 +96,7 @@ impl Fault {
             }
             Self::Terminate => {
                 let sting = dice.pick(&[Sting::Kill, Sting::Pause(time)]);
-                set_trap(&cluster, dice.per_mille(300), Step::WriteState, sting);
+                set_trap(&cluster, dice, dice.per_mille(300), Step::WriteState, sting);
                 cluster.terminate(victim?).await;
             }
             Self::Pause => sim.pause(victim?, dice.within(0..40), time),
@@ -107,7 +108,13 @@ impl Fault {
                 (ways & 2 != 0).then(|| cluster.cut(other, one, kind, time));
             }
             Self::Zombie => {
-                set_trap(&cluster, dice.per_mille(500), Step::Seal, Sting::Stall(dice.millis(100..3000)));
+                set_trap(
+                    &cluster,
+                    dice,
+                    dice.per_mille(500),
+                    Step::Seal,
+                    Sting::Stall(dice.millis(100..3000)),
+                );
                 cut_off(owner?, &[Side::Nodes, Side::Coordinators]);
             }
             Self::Isolate => {
@@ -134,7 +141,7 @@ impl Fault {
                     }
                 };
                 sim.timeout(LONGEST / 2, inherited).await?;
-                crash(&cluster, cluster.any(&cluster.owners(object))?).await;
+                crash(&cluster, dice, dice.any(&cluster.owners(object))?).await;
             }
             Self::StoreOutage => {
                 let store = Side::One(cluster.store(dice.within(0..cluster.shape.regions as u64) as usize));
@@ -152,6 +159,7 @@ impl Fault {
                     dice.pick(&[Seal, Segment, Claim, CoordinatorEntry, WriteState, ReadState, List, Delete]);
                 set_trap(
                     &cluster,
+                    dice,
                     true,
                     step,
                     dice.pick(&[Sting::Kill, Sting::Pause(time), Sting::Stall(time)]),
@@ -209,7 +217,7 @@ impl Fault {
                 };
                 futures::join!(cluster.swap_store(region, stand_in, time), strike);
             }
-            Self::Scribes => crate::scribes::strike(&cluster, owner?, time).await?,
+            Self::Scribes => crate::scribes::strike(&cluster, dice, owner?, time).await?,
             Self::WallClock => {
                 cluster.skew_wall_clock(victim?, dice.pick(&[-3_600_000, 3_600_000]));
                 sim.sleep(time).await;
@@ -221,15 +229,14 @@ impl Fault {
 }
 
 /// Kills a process a few steps from now, so that it dies in the middle of something.
-async fn crash(cluster: &Cluster, process: ProcessId) {
+async fn crash(cluster: &Cluster, dice: &Dice, process: ProcessId) {
     let sim = &cluster.sim;
-    sim.pause(process, sim.dice.within(0..40), LONGEST);
+    sim.pause(process, dice.within(0..40), LONGEST);
     sim.sleep(Duration::from_millis(300)).await;
     sim.kill(process);
 }
 
-pub(crate) fn set_trap(cluster: &Cluster, wanted: bool, step: Step, sting: Sting) {
-    let dice = &cluster.sim.dice;
+pub(crate) fn set_trap(cluster: &Cluster, dice: &Dice, wanted: bool, step: Step, sting: Sting) {
     let to_pass = if step == Step::Seal && dice.per_mille(700) { 0 } else { dice.within(0..4) };
     dice.pick(&cluster.stores).traps.lock().set.extend(wanted.then_some((step, to_pass, sting)));
 }
@@ -242,8 +249,9 @@ pub async fn torment(cluster: &Arc<Cluster>, kinds: &[Fault], until: Duration) -
     let mut count = 0;
     while sim.now() < until {
         let is_aimed = has_scribes && sim.dice.per_mille(500);
-        let strike = if is_aimed { Fault::Scribes } else { sim.dice.pick(kinds) }.strike(cluster.clone());
-        sim.spawn(WORLD, async move { _ = strike.await });
+        let fault = if is_aimed { Fault::Scribes } else { sim.dice.pick(kinds) };
+        let (struck, dice) = (cluster.clone(), sim.dice.fork());
+        sim.spawn(WORLD, async move { _ = fault.strike(struck, &dice).await });
         count += 1;
         sim.sleep(sim.dice.millis(0..longest_gap)).await;
         if sim.dice.per_mille(600) {
@@ -252,4 +260,31 @@ pub async fn torment(cluster: &Arc<Cluster>, kinds: &[Fault], until: Duration) -
         }
     }
     count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Clients, Sim, seeded::draw_shape};
+
+    /// Gives the number of faults, the time that they took, and where they left the plot's dice.
+    async fn plot(sim: Sim, has_more_requests: bool) -> (u64, Duration, u64) {
+        let cluster = Cluster::start(sim.clone(), draw_shape(&sim)).await;
+        Clients::start(&cluster, 8, 500);
+        if has_more_requests {
+            cluster.add_tenant(1).await;
+            Clients::start(&cluster, 8, 500);
+        }
+        let began = sim.now();
+        let faults = torment(&cluster, &Fault::ALL, began + LONGEST).await;
+        (faults, sim.now() - began, sim.dice.next())
+    }
+
+    #[test]
+    fn more_requests_leave_a_seed_its_faults() {
+        for seed in 0..16 {
+            let [plain, busier] = [false, true].map(|more| Sim::run(seed, |sim| plot(sim, more)).unwrap());
+            assert_eq!(plain, busier, "seed {seed}");
+        }
+    }
 }

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     Sim,
+    dice::Dice,
     history::{History, Lists},
     machine::true_wall_ms,
 };
@@ -60,6 +61,7 @@ pub struct Rumour {
 #[derive(Clone)]
 pub struct Host {
     pub sim: Sim,
+    pub dice: Arc<Dice>,
     pub env: Env,
     pub member: Member,
     pub objects: Arc<[(ShardId, ObjectKey)]>,
@@ -105,9 +107,9 @@ impl Host {
         ahead: impl Future<Output = Result<Option<Unsaved>, Deposed>>,
     ) {
         let Ok(unsaved) = ahead.await else { return };
-        let hearer = self.sim.dice.within(0..self.objects.len() as u64) as usize;
+        let hearer = self.dice.within(0..self.objects.len() as u64) as usize;
         let Some(Owner::Local(storage)) = self.member.owner(self.objects[hearer].0) else { return };
-        let call = self.sim.dice.pick(&[Call::Read, Call::Append(write)]);
+        let call = self.dice.pick(&[Call::Read, Call::Append(write)]);
         self.deliver(storage, hearer, call, Some(Rumour { lists, unsaved, write }));
     }
 
@@ -152,8 +154,8 @@ impl Host {
                 Some(next) = calls.recv() => next,
                 () = self.env.sleep(Duration::from_millis(800)) => break,
             };
-            if self.sim.dice.per_mille(self.dawdling) {
-                self.env.sleep(self.sim.dice.millis(0..1500)).await;
+            if self.dice.per_mille(self.dawdling) {
+                self.env.sleep(self.dice.millis(0..1500)).await;
             }
             let mut told = if let Call::Tell(write) = call { Some(write) } else { None };
             if let Some(Rumour { lists, unsaved, write }) = rumour {
@@ -164,7 +166,7 @@ impl Host {
                 }
                 self.history.follows_from(write, lists.clone());
                 heard.extend(lists);
-                told = self.sim.dice.per_mille(600).then_some(write);
+                told = self.dice.per_mille(600).then_some(write);
             }
             let (floor, is_outdated) =
                 (self.history.floor(number), self.history.is_outdated(&self.member.catalog()));
@@ -194,7 +196,7 @@ impl Host {
                 assert!(!was_let_go || call == Call::Read, "object {number} committed after its release");
                 drop(reply.send(passed.map(|()| answer).map_err(|_| Miss::Failed(Failed))));
             }));
-            if self.sim.dice.per_mille(20) {
+            if self.dice.per_mille(20) {
                 break;
             }
         }
@@ -208,14 +210,14 @@ impl Host {
         let mut change = Change::new();
         match call {
             Call::Read => return Ok(()),
-            Call::SetAlarm => change.set_alarm(Some(true_wall_ms(&self.sim) + self.sim.dice.within(0..5000))),
+            Call::SetAlarm => change.set_alarm(Some(true_wall_ms(&self.sim) + self.dice.within(0..5000))),
             Call::Ring => change.set_alarm(None),
             Call::Append(write) | Call::Tell(write) => {
                 let (page, old_end) = (file.len() / PAGE_BYTES, file.len());
                 file.extend(write.to_le_bytes().repeat(ENTRY_BYTES / 8));
                 let start = page * PAGE_BYTES;
                 change.write_page(FILE, page as u32, &file[start..old_end], &file[start..]);
-                if self.sim.dice.per_mille(100) {
+                if self.dice.per_mille(100) {
                     object.stage(std::mem::take(&mut change))?;
                 }
             }

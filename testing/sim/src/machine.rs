@@ -10,7 +10,10 @@ use futures::{FutureExt, future::BoxFuture};
 use leasehold_model::{Machine, Tick};
 use parking_lot::Mutex;
 
-use crate::{ProcessId, Sim};
+use crate::{
+    ProcessId, Sim,
+    dice::{Dice, Stream},
+};
 
 const MILLION: u128 = 1_000_000;
 /// Each clock is off by up to 8.3% either way, which is the most that leases allow for.
@@ -24,6 +27,7 @@ pub fn true_wall_ms(sim: &Sim) -> u64 {
 pub struct SimMachine {
     sim: Sim,
     process: ProcessId,
+    dice: Dice,
     boot: Duration,
     /// Its nanoseconds for each million true ones.
     rate: u128,
@@ -34,12 +38,14 @@ pub struct SimMachine {
 
 impl SimMachine {
     pub fn new(sim: &Sim, process: ProcessId, drifts: bool) -> Self {
-        let drift = if drifts { sim.dice.pick(&[0, DRIFT, 2 * DRIFT]) } else { DRIFT };
+        let dice = sim.stream(Stream::Product(process));
+        let drift = if drifts { dice.pick(&[0, DRIFT, 2 * DRIFT]) } else { DRIFT };
         let rate = MILLION + u128::from(drift) - u128::from(DRIFT);
         Self {
             sim: sim.clone(),
             process,
-            boot: sim.dice.millis(0..100_000),
+            boot: dice.millis(0..100_000),
+            dice,
             rate,
             wall_skew_ms: 0.into(),
             lost_time: Mutex::default(),
@@ -67,11 +73,11 @@ impl Machine for SimMachine {
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        let busy = self.sim.sleep(self.sim.dice.millis(0..3));
+        let busy = self.sim.sleep(self.dice.millis(0..3));
         self.sim.spawn(self.process, busy.map(|()| work()));
     }
 
     fn random(&self) -> u64 {
-        self.sim.dice.next()
+        self.dice.next()
     }
 }

@@ -9,7 +9,11 @@ use std::{
 use leasehold_model::CallError;
 use parking_lot::Mutex;
 
-use crate::{ProcessId, Sim, executor::WORLD};
+use crate::{
+    ProcessId, Sim,
+    dice::{Dice, Stream},
+    executor::WORLD,
+};
 
 /// One end of a cut.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +55,7 @@ pub struct Network {
     /// Each process's side, and its region.
     places: Mutex<BTreeMap<ProcessId, (Side, usize)>>,
     cuts: Mutex<Vec<Cut>>,
+    dice: Mutex<BTreeMap<(ProcessId, ProcessId), Dice>>,
     /// What is added to each message that a process sends or is sent.
     pub lags: Mutex<BTreeMap<ProcessId, Duration>>,
     /// The processes whose control messages vanish unless they fit one packet.
@@ -61,8 +66,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(sim: &Sim) -> Arc<Self> {
-        let (places, cuts, lags, narrow, frozen) = Default::default();
-        Arc::new(Self { sim: sim.clone(), places, cuts, lags, narrow, frozen })
+        let (places, cuts, dice, lags, narrow, frozen) = Default::default();
+        Arc::new(Self { sim: sim.clone(), places, cuts, dice, lags, narrow, frozen })
     }
 
     pub fn attach(&self, side: Side, region: usize) -> ProcessId {
@@ -95,10 +100,12 @@ impl Network {
             places[&from].1 != places[&to].1
         };
         let lag: Duration = [from, to].iter().filter_map(|end| self.lags.lock().get(end).copied()).sum();
-        self.sim.sleep(lag + self.sim.dice.millis(if is_far { 30..40 } else { 0..2 })).await;
+        let link = || self.sim.stream(Stream::Link(from, to));
+        let dice = self.dice.lock().entry((from, to)).or_insert_with(link).fork();
+        self.sim.sleep(lag + dice.millis(if is_far { 30..40 } else { 0..2 })).await;
         while let Some((kind, until)) = self.obstacle(from, to) {
             match kind {
-                CutKind::Hold => self.sim.sleep_until(until + self.sim.dice.millis(0..300)).await,
+                CutKind::Hold => self.sim.sleep_until(until + dice.millis(0..300)).await,
                 CutKind::Drop => std::future::pending().await,
                 CutKind::Refuse => return Err(Refused),
             }

@@ -8,6 +8,7 @@ use leasehold_model::Incarnation;
 
 use crate::{
     Cluster, CutKind, ProcessId, Side,
+    dice::Dice,
     faults::set_trap,
     host::Call,
     store::{Step, Sting},
@@ -51,10 +52,10 @@ impl Cluster {
 
 /// The windows that matter are a second wide and need several things to go wrong in turn, which
 /// faults that are drawn one by one would seldom do.
-pub async fn strike(cluster: &Cluster, owner: ProcessId, time: Duration) -> Option<()> {
-    let (sim, dice, it) = (&cluster.sim, &cluster.sim.dice, Side::One(owner));
+pub async fn strike(cluster: &Cluster, dice: &Dice, owner: ProcessId, time: Duration) -> Option<()> {
+    let (sim, it) = (&cluster.sim, Side::One(owner));
     for _ in 0..dice.within(0..4) {
-        let scribe = cluster.any(&cluster.scribes_of(owner))?;
+        let scribe = dice.any(&cluster.scribes_of(owner))?;
         let (blow, kind) = (dice.within(0..9), dice.pick(&[CutKind::Hold, CutKind::Drop, CutKind::Refuse]));
         tracing::info!(blow, ?scribe, ?kind, "a blow to an owner's scribes");
         match blow {
@@ -63,12 +64,12 @@ pub async fn strike(cluster: &Cluster, owner: ProcessId, time: Duration) -> Opti
             2 | 3 => cluster.cut_both_ways(it, Side::One(scribe), kind, time),
             4 => cluster.cut_both_ways(Side::One(scribe), Side::Stores, kind, time),
             5 => cluster.cut_both_ways(it, Side::Stores, kind, time),
-            6 => set_trap(cluster, true, Step::Seal, Sting::Stall(dice.millis(100..12_000))),
+            6 => set_trap(cluster, dice, true, Step::Seal, Sting::Stall(dice.millis(100..12_000))),
             _ => {
                 // Its sealer seals the logs that this owner uses too, just as it can't name new ones.
                 let (scribes, mut others) = (cluster.scribes_of(owner), cluster.nodes());
                 others.retain(|node| *node != owner && !scribes.contains(node));
-                sim.kill(cluster.any(&others)?);
+                sim.kill(dice.any(&others)?);
                 sim.sleep(dice.millis(2400..3400)).await;
                 cluster.cut_both_ways(it, Side::Stores, CutKind::Drop, time);
             }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::{
     Clients, Cluster, Shape, Sim, Violation, Weather,
     cluster::tenant_id,
+    dice::Dice,
     executor::WORLD,
     faults::{self, Fault},
     host::Call,
@@ -94,7 +95,7 @@ async fn run(sim: Sim, objects_call_each_other: bool) -> Report {
     *cluster.keeps_disks.lock() = dice.per_mille(500);
     upgrade::roll(&cluster).await;
     let (end, tenants) = (sim.now() + TORMENT, Arc::new(Mutex::new(vec![0])));
-    sim.spawn(WORLD, deploy(cluster.clone(), tenants.clone(), end));
+    sim.spawn(WORLD, deploy(cluster.clone(), dice.fork(), tenants.clone(), end));
     let faults = faults::torment(&cluster, &kinds, end).await;
 
     tracing::info!("the faults stop");
@@ -142,9 +143,9 @@ async fn lose_last_put(cluster: &Arc<Cluster>) -> Option<()> {
 }
 
 /// Changes the catalog now and then, and notes each change that a node has shown.
-async fn deploy(cluster: Arc<Cluster>, made: Arc<Mutex<Vec<u64>>>, until: Duration) {
+async fn deploy(cluster: Arc<Cluster>, dice: Dice, made: Arc<Mutex<Vec<u64>>>, until: Duration) {
     for number in 1.. {
-        cluster.sim.sleep(cluster.sim.dice.millis(0..4000)).await;
+        cluster.sim.sleep(dice.millis(0..4000)).await;
         if cluster.sim.now() >= until {
             break;
         }

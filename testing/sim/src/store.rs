@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::{
     ProcessId, Sim,
+    dice::Dice,
     executor::WORLD,
     lies::{Lie, Lies},
     network::Network,
@@ -110,6 +111,7 @@ pub fn bucket_of(identity: &'static str) -> MemoryStore {
 #[derive(Clone)]
 pub struct StoreClient {
     pub sim: Sim,
+    pub dice: Arc<Dice>,
     pub network: Arc<Network>,
     pub store: Arc<SimStore>,
     pub process: ProcessId,
@@ -142,12 +144,11 @@ impl StoreClient {
         apply: impl Fn(&MemoryStore) -> Result<T, BucketError> + Send + Sync + 'static,
     ) -> Result<T, BucketError> {
         use Mishap::*;
-        let Self { sim, network, store, process } = self;
+        let Self { sim, dice, network, store, process } = self;
         let Weather { latency_ms, mishaps } = store.weather.lock().clone();
         let all = [Rejected, Conflict, ReplyLost, LandsLate, Repeated, SlowRequest, SlowReply];
-        let mishap = sim.dice.per_mille(mishaps * all.len() as u64).then(|| sim.dice.pick(&all));
-        let delay =
-            |slow| sim.dice.millis(if mishap == Some(slow) { 100..6000 } else { latency_ms.clone() }) / 2;
+        let mishap = dice.per_mille(mishaps * all.len() as u64).then(|| dice.pick(&all));
+        let delay = |slow| dice.millis(if mishap == Some(slow) { 100..6000 } else { latency_ms.clone() }) / 2;
         sim.sleep_until(held_until.max(sim.now()) + delay(SlowRequest)).await;
         if network.carry(process, store.process).await.is_err() {
             return unavailable();
@@ -158,7 +159,7 @@ impl StoreClient {
             Some(ReplyLost) => (drop(store.with_bucket(&apply)), unavailable()).1,
             Some(Repeated) => (drop(store.with_bucket(&apply)), store.with_bucket(&apply)).1,
             Some(LandsLate) => {
-                let (late, store) = (sim.sleep(sim.dice.millis(1..8000)), store.clone());
+                let (late, store) = (sim.sleep(dice.millis(1..8000)), store.clone());
                 sim.spawn(WORLD, async move {
                     late.await;
                     drop(store.with_bucket(&apply));
@@ -210,9 +211,9 @@ pub fn at_once<T>(request: impl Future<Output = T>) -> T {
 impl Store for StoreClient {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         let (name, step) = (key.to_owned(), key.starts_with("state/").then_some(Step::ReadState));
-        let Self { sim, store, process, .. } = self.clone();
+        let Self { sim, dice, store, process, .. } = self.clone();
         let get = move |files: &MemoryStore| {
-            store.lies.lock().allow_read(process, &name, &sim.dice, sim.now())?;
+            store.lies.lock().allow_read(process, &name, &dice, sim.now())?;
             at_once(files.get(&name, range.clone()))
         };
         self.request(step, key, get).await
@@ -264,7 +265,7 @@ impl Store for StoreClient {
 
     /// A batch of deletes is not atomic: its two halves go their own ways.
     async fn delete(&self, mut keys: Vec<String>) -> Result<(), BucketError> {
-        let later = keys.split_off(self.sim.dice.within(0..keys.len() as u64) as usize);
+        let later = keys.split_off(self.dice.within(0..keys.len() as u64) as usize);
         let send = |keys: Vec<String>| async move {
             let Some(first) = keys.first().cloned() else { return Ok(()) };
             self.request(Some(Step::Delete), &first, move |files| at_once(files.delete(keys.clone()))).await

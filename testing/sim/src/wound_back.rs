@@ -42,6 +42,7 @@ async fn run(sim: Sim) -> Report {
 
     // The last moves are in no checkpoint yet.
     let stop_some = async {
+        let dice = dice.fork();
         sim.sleep(dice.millis(0..5000)).await;
         for node in cluster.nodes().into_iter().filter(|_| dice.per_mille(600)) {
             cluster.terminate(node).await;

@@ -1,5 +1,7 @@
 //! How long each fault stops objects for, in simulated time, on a store that takes 20 ms.
 
+mod common;
+
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use leasehold_model::Incarnation;
@@ -196,11 +198,12 @@ async fn lose_the_leader_in_a_hand_over(it: Arc<Scene>, cut_from: Option<Side>, 
     futures::join!(it.cluster.terminate(it.owner), fault);
 }
 
-/// An open bug, in under 1 run of 100. Any change redraws the simulation, so this searches for such a run.
+/// An open bug, in under 1 run of 100. Any change can move it to other seeds, so this searches for such a run.
 #[test]
 #[should_panic(expected = "stalled for just over a second")]
 fn expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_second_on_any_seed() {
-    for seed in 0..3000 {
+    const BATCH: u64 = 24;
+    let play = |seed: u64| {
         let run = async move |sim: Sim| {
             let cluster = Cluster::start(sim.clone(), Shape { objects: 6, ..Shape::default() }).await;
             sim.sleep(Duration::from_millis(3000 + 130 * (seed % SEEDS))).await;
@@ -212,7 +215,10 @@ fn expected_failure_a_hand_over_that_loses_its_leader_stalls_nothing_for_a_secon
             sim.sleep(seconds(3.0)).await;
             (clients.longest_stall(began), clients.failures())
         };
-        let (stall, failures) = Sim::run(seed, run).unwrap();
+        (seed, Sim::run(seed, run).unwrap())
+    };
+    let batch = |number| common::with_each_seed(BATCH, |offset| play(number * BATCH + offset));
+    for (seed, (stall, failures)) in (0..3000 / BATCH).flat_map(batch) {
         assert!(failures == 0 && stall < seconds(1.25), "seed {seed}: {stall:?}, and {failures} failures");
         assert!(stall <= seconds(1.0), "seed {seed} stalled for just over a second: {stall:?}");
     }
