@@ -2,7 +2,7 @@
 //!
 //! A full owner's CPU shows only what it could serve, and a rising load's only what has come so far.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use leasehold_control::demand::{Requests, SURGE, habit};
 use leasehold_model::{GroupId, Incarnation, Tick};
@@ -12,6 +12,8 @@ const CHANCE: f32 = 50.0;
 /// A group is taken to have answered this many more a second. A cold or swamped process answers
 /// next to nothing, and each further request would seem to cost as much.
 const BENEFIT_OF_DOUBT: f32 = 200.0;
+/// A crowd has stopped growing once it has not gained this part of itself for so long.
+const LEVEL: (f64, Duration) = (0.05, Duration::from_secs(1));
 
 #[derive(Default)]
 pub(super) struct Demand {
@@ -27,6 +29,9 @@ struct Total {
     answered: f64,
     usual: f64,
     at: Tick,
+    /// When it last gained a part that counts, and the least that has been asked since.
+    grew_at: Tick,
+    grew_to: f64,
 }
 
 impl Demand {
@@ -39,6 +44,13 @@ impl Demand {
             total.usual += f64::from(habit(period)) * (total.asked - total.usual);
             // What a new leader first hears is no rise.
             total.add(*rate, sign, before.is_none());
+        }
+        for (group, _) in rates {
+            let total = self.totals.entry(*group).or_default();
+            if total.asked > (1.0 + LEVEL.0) * total.grew_to {
+                (total.grew_at, total.grew_to) = (now, total.asked);
+            }
+            total.grew_to = total.grew_to.min(total.asked);
         }
     }
 
@@ -55,6 +67,11 @@ impl Demand {
     /// By how many times a group's requests will grow, if they go on to rise by as much as they lately have. It is at most 2.
     pub fn rise(&self, group: GroupId) -> f32 {
         self.out_of_step(group).map_or(1.0, |total| (2.0 - total.usual / total.asked).clamp(1.0, 2.0) as f32)
+    }
+
+    /// The usual rate takes seconds to catch up, so a rise is still foretold after this.
+    pub fn has_levelled(&self, now: Tick, group: GroupId) -> bool {
+        self.totals.get(&group).is_some_and(|total| now >= total.grew_at + LEVEL.1)
     }
 
     /// By how many times its work will, if it is to answer everyone after such a rise.

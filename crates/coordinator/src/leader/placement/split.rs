@@ -60,7 +60,10 @@ impl Fleet<'_> {
             let level = nodes.iter().map(|it| it.floor + it.has).sum::<f32>()
                 / nodes.iter().map(|it| it.cores).sum::<f32>().max(1.0);
             let cause = if self.holders(group).len() == 1 { HOT_GROUP } else { CAUSE };
-            let is_full = |it: &Sharer| it.busy() > FULL || self.usages.is_full(it.node);
+            let ended_rise = self.weights.ended_rise(self.now, group);
+            let is_full = |it: &Sharer| {
+                (it.floor + it.has / ended_rise) / it.cores > FULL || self.usages.is_full(it.node)
+            };
             let holders = self.holders(group).iter().map(|node| self.sharer(*node, group));
             let holders = holders.filter(|it| is_full(it) || !self.is_in_mid_sale(group));
             let crowded =

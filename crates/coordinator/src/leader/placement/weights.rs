@@ -130,6 +130,11 @@ impl Weights {
         if self.needs.announced(group).is_some() { 1.0 } else { self.demand.rise(group) }
     }
 
+    /// By how many times a group's need is too high, for a rise that has ended.
+    pub(super) fn ended_rise(&self, now: Tick, group: GroupId) -> f32 {
+        if self.demand.has_levelled(now, group) { self.rise(group) } else { 1.0 }
+    }
+
     pub fn has_surge(&self) -> bool {
         self.needs.has_surge()
     }
