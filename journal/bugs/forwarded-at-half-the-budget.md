@@ -5,7 +5,7 @@
 **How it shows.** A node with a budget of 300 MB had 12 functions of 30 MB, and forwarded four of them. When the other node was killed, a request at the healthy one got 502.
 The promise is that a node in the tenant's region forwards only once it keeps 32 functions.
 
-**Cause.** In `ingress/src/homes.rs` those 32 places count only while half of the budget is free, and the node can start processes.
+**Cause.** In `ingress/src/routing/homes.rs` those 32 places count only while half of the budget is free, and the node can start processes.
 
 **What we did.** We first added both conditions to the promise, which fixed nothing. The promise is back as it was.
 

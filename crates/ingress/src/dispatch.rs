@@ -1,23 +1,14 @@
-//! Takes a request to the node and the process that will run it.
-//!
-//! A request shares the fate of the node that it is sent to, so it is first [offered](crate::offer).
+//! Takes a request to the node that [routing](crate::routing) chooses, and there to a process.
 
-use std::{pin::pin, sync::Arc};
+use std::pin::pin;
 
 use axum::{body::Body, response::IntoResponse};
 use http::{Request, Response, header::UPGRADE};
 use leasehold_assets::Routed;
-use leasehold_control::Node;
 use leasehold_logbook::Ray;
 
 use crate::{
-    Ingress,
-    admission::Lane,
-    client::RAY,
-    homes::{Rate, detours},
-    listener::Place,
-    refusal::Refusal,
-    resolve::Target,
+    Ingress, admission::Lane, client::RAY, listener::Place, refusal::Refusal, resolve::Target, routing::Rate,
 };
 
 impl Ingress {
@@ -32,51 +23,19 @@ impl Ingress {
         // node whose loss closes it. A depth is not passed between nodes.
         if !request.headers().contains_key(UPGRADE) && target.depth == 0 {
             // Rare steps are boxed, here and below, since every request's future is copied several times.
+            let routing = &*self.routing;
             if !self.member.is_ready()
-                && let Some(node) = Box::pin(self.find_detour(&target)).await
+                && let Some(node) = Box::pin(routing.find_detour(&target)).await
             {
-                return Box::pin(self.forwarder.send(&self.member, &node, &target, request)).await;
+                return Box::pin(self.forward(&node, &target, request)).await;
             }
-            if !self.runtimes.is_warm(target.version)
-                && let Some(home) = Box::pin(self.find_process(&target, rate)).await?
+            if routing.may_forward(&target)
+                && let Some(node) = Box::pin(routing.choose(&target, rate, &self.admission)).await?
             {
-                return Box::pin(self.forwarder.send(&self.member, &home, &target, request)).await;
+                return Box::pin(self.forward(&node, &target, request)).await;
             }
         }
         self.run_here(&target, request).await
-    }
-
-    /// Another node for a request, if this one shouldn't start its function.
-    async fn find_process(&self, target: &Target, rate: Rate) -> Result<Option<Arc<Node>>, Refusal> {
-        let nodes = self.homes.elsewhere(&self.member, target, rate, &self.runtimes);
-        if !nodes.is_empty() {
-            self.admission.before_forwarding(target.function).await?;
-        }
-        for node in nodes {
-            if let Some(taken) = self.forwarder.offer(&self.member, &node.address, target).await {
-                self.homes.note_home(target.function, &node);
-                if taken.has_room && self.runtimes.is_locked_out() {
-                    self.member.defer_to_peers();
-                }
-                return Ok(Some(node));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Another node for a request, if this one has lost a cut and that one can still reach every owner.
-    async fn find_detour(&self, target: &Target) -> Option<Arc<Node>> {
-        for node in detours(&self.member, target) {
-            // Waiting for silence also has the node pinged, so that later requests know not to ask it.
-            let takes_it = tokio::select! {
-                taken = self.forwarder.offer(&self.member, &node.address, target) => taken.is_some(),
-                () = self.member.until_silent(&node.address) => false,
-            };
-            if takes_it {
-                return Some(node);
-            }
-        }
-        None
     }
 
     pub(crate) async fn run_here(

@@ -1,7 +1,7 @@
 //! Runs a request on another node.
 //!
 //! A request that may have run is never sent again, so one sent to a dead or paused node is lost.
-//! Each is therefore [offered](crate::offer) first.
+//! Each is therefore [offered](crate::routing) first.
 //!
 //! A request and its answer also carry news of KV writes, so that a client can't tell where it ran.
 
@@ -22,9 +22,8 @@ use http::{
     header::{CONNECTION, TRANSFER_ENCODING},
 };
 use leasehold_control::Node;
-use leasehold_member::Member;
 use leasehold_model::{CallError, FunctionId, VersionId};
-use leasehold_peer::{Peers, Shunned};
+use leasehold_peer::Peers;
 use leasehold_runtime::CfBlob;
 use leasehold_services::KvWrites;
 
@@ -32,9 +31,9 @@ use crate::{
     Ingress,
     envelope::{Envelope, to_header},
     late_news::{self, Entries, LateNews},
-    offer::{ASK_TIMEOUT, READY_PATH, ready},
     refusal::Refusal,
     resolve::Target,
+    routing::{ASK_TIMEOUT, READY_PATH, ready},
     unsent::Unsent,
 };
 
@@ -44,29 +43,28 @@ const KV_NEWS: &str = "leasehold-kv-news";
 const SHED: &str = "leasehold-shed";
 /// How long after a node accepted an offer the request may still reach it.
 pub(crate) const LONGEST_TRUST: Duration = ASK_TIMEOUT.saturating_add(Duration::from_millis(100));
-/// How long a node that didn't answer is passed over.
-const SHUNNED: Duration = Duration::from_secs(3);
 
 pub(crate) struct Forwarder {
     pub peers: Peers,
     pub kv_writes: KvWrites,
     pub entries: Entries,
-    pub shunned: Shunned,
 }
 
 impl Forwarder {
     pub fn new(peers: Peers, kv_writes: KvWrites) -> Self {
-        Self { peers, kv_writes, entries: Entries::default(), shunned: Shunned::new(SHUNNED) }
+        Self { peers, kv_writes, entries: Entries::default() }
     }
+}
 
-    pub async fn send(
+impl Ingress {
+    pub(crate) async fn forward(
         &self,
-        member: &Member,
         Node { address: node, release, .. }: &Node,
         target: &Target,
         mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
-        let (kv_news, told) = self.kv_writes.news_for(target.tenant.id, node);
+        let (member, Forwarder { peers, kv_writes, .. }) = (&self.member, &self.forwarder);
+        let (kv_news, told) = kv_writes.news_for(target.tenant.id, node);
         let envelope = Envelope {
             kv_news,
             entry: member.address().clone(),
@@ -82,12 +80,12 @@ impl Forwarder {
         metrics::counter!("leasehold_requests_forwarded_total").increment(1);
         let response = tokio::select! {
             biased;
-            response = self.peers.request(node, request) => response,
+            response = peers.request(node, request) => response,
             () = member.until_silent(node) => Err(CallError::OutcomeUnknown(format!("{node} is silent"))),
         };
         let mut response = response.map_err(|error| {
             tracing::warn!(%error, "lost a forwarded request");
-            self.shunned.add(node);
+            self.routing.shunned.add(node);
             if let CallError::NotSent(_) = error { Refusal::NodeUnreachable } else { Refusal::NodeLost }
         })?;
         let kv_news = response.headers_mut().remove(KV_NEWS);
@@ -100,9 +98,7 @@ impl Forwarder {
         *response.version_mut() = Version::HTTP_11;
         Ok(response)
     }
-}
 
-impl Ingress {
     /// The receiving end, for the node's peer port.
     pub fn peer_router(self: &Arc<Self>) -> Router {
         Router::new()

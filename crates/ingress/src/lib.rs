@@ -10,16 +10,15 @@ mod envelope;
 mod forward;
 #[doc(hidden)]
 pub mod fuzz;
-mod homes;
 mod late_news;
 mod limits;
 mod listener;
 mod location;
-mod offer;
 mod own_hosts;
 mod processors;
 mod refusal;
 mod resolve;
+mod routing;
 mod tally;
 mod unsent;
 
@@ -51,9 +50,9 @@ use crate::{
     client::{ClientIdentifier, RAY, is_local},
     encoding::Accepted,
     forward::Forwarder,
-    homes::Homes,
     refusal::Refusal,
     resolve::{Destination, resolve},
+    routing::Routing,
     tally::Tally,
 };
 
@@ -88,7 +87,7 @@ pub struct Ingress {
     acme: Option<Acme>,
     identifier: ClientIdentifier,
     admission: Admission,
-    homes: Homes,
+    routing: Arc<Routing>,
     forwarder: Forwarder,
     /// Requests from other nodes whose answers have yet to be sent in full.
     forwarded: TaskTracker,
@@ -108,6 +107,7 @@ impl Ingress {
                 &parts.member.config().region,
             ),
             admission: Admission::start(parts.runtimes.clone()),
+            routing: Routing::start(parts.member.clone(), parts.runtimes.clone(), parts.peers.clone()),
             member: parts.member,
             runtimes: parts.runtimes,
             assets: parts.assets,
@@ -115,7 +115,6 @@ impl Ingress {
             base_domain: parts.base_domain.to_ascii_lowercase(),
             is_dev: parts.is_dev,
             acme: parts.acme,
-            homes: Homes::default(),
             forwarder: Forwarder::new(parts.peers, parts.services.kv_writes()),
             services: parts.services,
             api: parts.api,
@@ -177,7 +176,7 @@ impl Ingress {
                         return Err(Refusal::Loop);
                     }
                     (tally.tenant, tally.function) = (Some(target.tenant.clone()), Some(target.function));
-                    let rate = attempt.insert(self.homes.arrive(&self.member, &target)).rate;
+                    let rate = attempt.insert(self.routing.traffic.arrive(&self.member, &target)).rate;
                     self.admission.settle(target.function, self.dispatch(target, rate, request).await)
                 }
                 Destination::Origin(id, origin) => {

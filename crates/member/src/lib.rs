@@ -135,6 +135,8 @@ struct Shared {
     has_joined: AtomicBool,
     /// See [`Member::defer_to_peers`].
     deferred_at: Mutex<Option<tokio::time::Instant>>,
+    /// See [`Member::set_lagging`].
+    is_lagging: AtomicBool,
     /// The state that it was last sent is in a later release's format.
     is_too_old: AtomicBool,
     pauses: PauseCounter,
@@ -184,6 +186,7 @@ impl Member {
             has_left: watch::Sender::default(),
             has_joined: AtomicBool::new(false),
             deferred_at: Mutex::default(),
+            is_lagging: AtomicBool::new(false),
             is_too_old: AtomicBool::new(false),
             pauses: PauseCounter::default(),
             peers: Peers::default(),

@@ -34,6 +34,11 @@ impl Member {
         *self.shared.deferred_at.lock() = Some(Instant::now());
     }
 
+    /// Says whether the node is so much slower than its peers that its load balancer should pass it over.
+    pub fn set_lagging(&self, is_lagging: bool) {
+        self.shared.is_lagging.store(is_lagging, Ordering::Relaxed);
+    }
+
     pub fn is_draining(&self) -> bool {
         *self.shared.wish.borrow() != Intent::Serve
     }
@@ -51,6 +56,9 @@ impl Member {
     /// An error says why a load balancer should send requests elsewhere.
     pub fn readiness(&self) -> Result<(), &'static str> {
         self.fitness()?;
+        if self.shared.is_lagging.load(Ordering::Relaxed) {
+            return Err("far slower than its peers");
+        }
         match self.shared.deferred_at.lock().is_some_and(|at| at.elapsed() < DEFERS_FOR) {
             true => Err("out of memory for processes"),
             false => Ok(()),

@@ -63,6 +63,14 @@ impl Starts {
         run(turn.ok_or(RunError::not_started("too many functions are starting"))?, start).await
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.turns.available_permits() == self.at_once
+    }
+
+    pub fn has_visitors_waiting(&self) -> bool {
+        self.places_in_queue.available_permits() < self.at_once * QUEUE_A_TURN
+    }
+
     fn queue_of(&self, tenant: TenantId) -> Arc<Semaphore> {
         let mut tenants = self.tenants.lock();
         tenants.get(&tenant).and_then(Weak::upgrade).unwrap_or_else(|| {

@@ -1,5 +1,7 @@
 //! A request that needs no objects does not share their node's fate.
 
+mod delays;
+
 use leasehold_testbed::{Fleet, Launch, Minio, Script};
 use serde_json::json;
 
