@@ -25,4 +25,4 @@ pub use path::{Question, Stretch, answer};
 pub use phase::Phase;
 pub use sample::{Outcome, Request, Sampled, sample, take_sample};
 pub use timer::{Caller, Running, Timer, end, enter, leave_for, run_as};
-pub use trace::{Part, Trace};
+pub use trace::{Part, Round, Trace};

@@ -16,6 +16,7 @@ pub const TARGET: &str = "leasehold_timing::steps";
 pub const ORDERED: &str = "ordered";
 /// The leader has ended an owner's lease. A failover's later steps count from this.
 pub const EXPIRED: &str = "expired";
+pub const FIRST_CALL: &str = "first call answered";
 
 static IS_UNSERVED: [AtomicBool; GroupId::COUNT as usize] = [const { AtomicBool::new(false) }; _];
 
@@ -38,6 +39,6 @@ pub fn adopted(shards: impl IntoIterator<Item = ShardId>) {
 pub fn answered(shard: ShardId) {
     let flag = IS_UNSERVED.get(usize::from(shard.group().0));
     if flag.is_some_and(|it| it.load(Relaxed) && it.swap(false, Relaxed)) {
-        step("first call answered", [shard]);
+        step(FIRST_CALL, [shard]);
     }
 }

@@ -17,6 +17,15 @@ use crate::{Outcome, Phase, Question, Sampled, Stretch};
 /// A request's further legs are unseen.
 const MOST_QUESTIONS: u32 = 16;
 
+/// One sample of a node's requests.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Round {
+    pub unix_ms: u64,
+    /// How long the node's work was waiting for a core just then.
+    pub core_wait_micros: u32,
+    pub traces: Vec<Trace>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trace {
     pub ray: String,

@@ -1,6 +1,6 @@
 //! Puts a cluster under load, records every call and answer, and checks the record.
 //!
-//! It shares no code with the system that it checks, and reaches it only as a buyer, a tenant or an operator can.
+//! It shares no code with the system that it checks, but for reading its traces, and reaches it only as a buyer, a tenant or an operator can.
 //! A [`Load`] paces a [`workload`] through a [`Balancer`]. At the end it reads each object's ledger,
 //! tests the object's [`history`] against it, and gives a [`Summary`] that merges with other processes'.
 

@@ -2,6 +2,7 @@
 
 mod files;
 mod run;
+mod whole_run;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -16,6 +17,7 @@ use leasehold_check::workload::{Chat, Counters, OnSale, Registers};
 
 use self::files::{first_value, values};
 use self::run::Run;
+use self::whole_run::WholeRun;
 
 /// Puts a cluster under load, records every call and answer, and checks the record
 ///
@@ -23,6 +25,17 @@ use self::run::Run;
 #[derive(Parser)]
 #[command(name = "leasehold-check", version)]
 enum Command {
+    /// Take this machine's part in a whole run on many: the servers, the tenants, an on-sale, faults and the record
+    Fleet(WholeRun),
+    /// Print where the time went in such a run, as Markdown
+    Table {
+        /// The folders that hold what its machines saved, at any depth
+        #[arg(required = true)]
+        folders: Vec<PathBuf>,
+        /// Break down these seconds [default: from each change of the load, and each fault, to the next]
+        #[arg(long, value_name = "FROM-TO", value_delimiter = ',', value_parser = whole_run::window)]
+        during: Vec<std::ops::Range<usize>>,
+    },
     /// Become one of a fleet's servers. It runs `leasehold` or `minio` from PATH
     Serve(Serve),
     /// Create tenants and deploy functions for them, and print their Hosts
@@ -81,6 +94,14 @@ enum Command {
 async fn run(command: Command) -> Result<bool> {
     let mut summary = Summary::default();
     match command {
+        Command::Fleet(run) => return run.take_part().await,
+        Command::Table { folders, during } => {
+            let mut table = whole_run::read(&folders)?;
+            table.windows = during;
+            print!("{table}");
+            summary = table.summary;
+            table.opening.into_iter().for_each(|opening| summary.merge(opening));
+        }
         Command::Serve(serve) => match serve.run()? {},
         Command::Watch { machines, cluster, until, record } => {
             watch(&machines, &first_value(&cluster)?, until, |seen| files::save(&record, seen)).await?;

@@ -77,7 +77,7 @@ pub struct Population {
     domain: String,
     /// Requests in flight
     #[arg(long, default_value = "32")]
-    parallel: std::num::NonZeroUsize,
+    pub parallel: std::num::NonZeroUsize,
 }
 
 impl Population {

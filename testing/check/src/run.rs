@@ -26,24 +26,24 @@ pub struct Run<W: clap::Args> {
     host: Option<String>,
     /// The functions' Hosts, busiest first, or @FILE with one a line
     #[arg(long, value_delimiter = ',', default_value = "localhost")]
-    hosts: Vec<String>,
+    pub hosts: Vec<String>,
     /// Requests a second, sent whether or not earlier ones were answered
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// Take this many seconds to climb to the rate
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-    ramp: u32,
+    pub ramp: u32,
     /// Change to these rates at these seconds
     #[arg(long, value_name = "SECOND=RATE", value_delimiter = ',', value_parser = step)]
-    steps: Vec<(u32, u32)>,
+    pub steps: Vec<(u32, u32)>,
     /// In place of a rate, this many clients that each wait for their answer
     #[arg(long, conflicts_with_all = ["rate", "ramp", "steps"])]
     clients: Option<usize>,
     #[arg(long, default_value_t = 30)]
-    seconds: u32,
+    pub seconds: u32,
     /// Begin at this Unix time, so that the seconds of several processes line up
     #[arg(long, value_name = "SECONDS")]
-    start_at: Option<u64>,
+    pub start_at: Option<u64>,
     /// How long one attempt may take
     #[arg(long, default_value_t = 2000)]
     timeout_ms: u64,

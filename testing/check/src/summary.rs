@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +115,19 @@ impl Tally {
             count >= wanted
         });
         reached.map_or(if wanted == 0 { 0.0 } else { f64::INFINITY }, |(latency, _)| *latency as f64 / 1000.0)
+    }
+
+    /// The mean latency of the requests between two quantiles. It is infinite if one of them failed.
+    pub fn mean_ms(&self, quantiles: Range<f64>) -> f64 {
+        let [from, until] = [quantiles.start, quantiles.end].map(|share| share * self.requests() as f64);
+        let answered = self.latencies.iter().map(|(latency, count)| (*latency as f64 / 1e3, *count));
+        let (mut below, mut sum) = (0.0, 0.0);
+        for (ms, count) in answered.chain([(f64::INFINITY, self.failed)]) {
+            let inside = until.min(below + count as f64) - from.max(below);
+            sum += if inside > 0.0 { inside * ms } else { 0.0 };
+            below += count as f64;
+        }
+        sum / (until - from)
     }
 
     fn merge(&mut self, other: &Self) {

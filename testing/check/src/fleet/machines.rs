@@ -1,13 +1,13 @@
-//! The list of a fleet's machines: `ROLE REGION HOST` on each line. A host may have several roles.
+//! The list of a fleet's machines: `ROLE REGION HOST [PORT]` on each line. A host may have several roles.
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
 
-pub(super) const NODE_ADMIN_PORT: u16 = 8788;
-
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 pub enum Role {
     /// The MinIO with the control bucket
     Control,
@@ -25,6 +25,8 @@ pub struct Machine {
     pub role: Role,
     pub region: String,
     pub host: String,
+    /// The first of three, in place of its role's usual ones.
+    first_port: Option<u16>,
 }
 
 #[derive(Clone, Debug)]
@@ -33,12 +35,26 @@ pub struct Machines(Vec<Machine>);
 impl Machine {
     /// Of its main service.
     pub fn port(&self) -> u16 {
-        match self.role {
+        self.first_port.unwrap_or(match self.role {
             Role::Control => 9000,
             Role::Store => 9001,
             Role::Coordinator => 8789,
-            Role::Node | Role::Spare | Role::Client => 8787,
-        }
+            Role::Node | Role::Spare => 8787,
+            Role::Client => 8790,
+        })
+    }
+
+    /// Of a node.
+    pub fn admin_port(&self) -> u16 {
+        self.port() + 1
+    }
+
+    pub fn peer_port(&self) -> u16 {
+        self.first_port.map_or(if self.role == Role::Coordinator { 7001 } else { 7000 }, |first| first + 2)
+    }
+
+    pub fn admin_url(&self) -> String {
+        format!("http://{}:{}", self.host, self.admin_port())
     }
 
     pub fn address(&self) -> Result<SocketAddr> {
@@ -54,19 +70,26 @@ impl Machines {
         Self::parse(&text).map_err(|error| format!("{error:#}"))
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    pub fn parse(text: &str) -> Result<Self> {
         let mut machines = Vec::new();
         for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
             let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
-            let machine = match words[..] {
+            let (role, region, host, port) = match words[..] {
                 [] => continue,
-                [role, region, host] => Machine {
-                    role: Role::from_str(role, true)
-                        .map_err(|_| anyhow!("line {number}: {role:?} is no role"))?,
-                    region: region.into(),
-                    host: host.into(),
-                },
+                [role, region, host] => (role, region, host, None),
+                [role, region, host, port] => (role, region, host, Some(port)),
                 _ => bail!("line {number} is not ROLE REGION HOST"),
+            };
+            let first_port = port.map(|text| {
+                let port = text.parse().ok().filter(|port| (1..u16::MAX - 1).contains(port));
+                port.with_context(|| format!("line {number}: {text:?} is no port"))
+            });
+            let machine = Machine {
+                role: Role::from_str(role, true)
+                    .map_err(|_| anyhow!("line {number}: {role:?} is no role"))?,
+                region: region.into(),
+                host: host.into(),
+                first_port: first_port.transpose()?,
             };
             ensure!(!machines.contains(&machine), "line {number} repeats an earlier one");
             machines.push(machine);
@@ -74,6 +97,15 @@ impl Machines {
         let machines = Self(machines);
         ensure!(machines.with(Role::Node).count() > 0, "it lists no node");
         Ok(machines)
+    }
+
+    pub fn hosts(&self) -> BTreeSet<&str> {
+        self.0.iter().map(|machine| &*machine.host).collect()
+    }
+
+    /// Each of a host's roles.
+    pub fn on<'a>(&'a self, host: &'a str) -> impl Iterator<Item = &'a Machine> + Clone {
+        self.0.iter().filter(move |machine| machine.host == host)
     }
 
     pub fn with(&self, role: Role) -> impl Iterator<Item = &Machine> + Clone {
@@ -99,9 +131,7 @@ impl Machines {
     }
 
     pub fn api_urls(&self) -> Vec<String> {
-        self.with(Role::Node)
-            .map(|node| format!("http://{}:{NODE_ADMIN_PORT}/client/v4", node.host))
-            .collect()
+        self.with(Role::Node).map(|node| node.admin_url() + "/client/v4").collect()
     }
 
     /// The region's nodes take turns at its stores. With no store there, logs go in the control bucket.
@@ -154,6 +184,7 @@ mod tests {
             ("\nnode east", "line 2"),
             ("nod east a", "no role"),
             ("node e a\nnode e a", "repeats"),
+            ("node east a 65535", "no port"),
             ("", "no node"),
         ] {
             assert!(Machines::parse(text).unwrap_err().to_string().contains(cause), "{text}");

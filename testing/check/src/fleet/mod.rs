@@ -3,13 +3,17 @@
 
 mod locate;
 mod machines;
+mod record;
 mod report;
 mod serve;
+mod table;
 mod watch;
 
 pub(crate) use locate::locate;
 pub use locate::{Dependency, LongStall};
 pub use machines::{Machine, Machines, Role};
+pub use record::{Action, Fault, Plan, Record, Second, Step};
 pub use report::Phases;
 pub use serve::Serve;
-pub use watch::{Loss, Watched, watch};
+pub use table::Table;
+pub use watch::{Loss, Watched, now, watch};

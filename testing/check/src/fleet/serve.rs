@@ -6,13 +6,11 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
+use rustix::process::{Signal, set_parent_process_death_signal};
 
-use super::machines::NODE_ADMIN_PORT;
 use super::{Machine, Machines, Role};
 
 const BUCKET: &str = "leasehold";
-const NODE_PEER_PORT: u16 = 7000;
-const COORDINATOR_PEER_PORT: u16 = 7001;
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -29,6 +27,9 @@ pub struct Serve {
     /// A folder for the server's files
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Be killed when the parent ends
+    #[arg(long, hide = true)]
+    end_with_parent: bool,
     /// Further flags for `leasehold` or `minio`
     #[arg(last = true)]
     flags: Vec<String>,
@@ -38,6 +39,9 @@ impl Serve {
     /// Returns only if the server could not be started.
     pub fn run(&self) -> Result<std::convert::Infallible> {
         let mut command = self.command()?;
+        if self.end_with_parent {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+        }
         let error = command.args(&self.flags).exec();
         Err(error).with_context(|| format!("cannot run {:?} from PATH", command.get_program()))
     }
@@ -46,7 +50,7 @@ impl Serve {
         let machine = self.machines.find(self.role, &self.host)?;
         let ip = self.bind.map_or_else(|| machine.address().map(|address| address.ip()), Ok)?;
         let at = |port| std::net::SocketAddr::new(ip, port).to_string();
-        let member = |role: &str, peer_port: u16| {
+        let member = |role: &str| {
             let control =
                 self.machines.with(Role::Control).next().context("no machine has the role control")?;
             let mut command = Command::new("leasehold");
@@ -59,7 +63,7 @@ impl Serve {
                 "--bucket",
                 &bucket(control),
             ]);
-            command.args(["--peer-listen", &at(peer_port), "--peer-advertise", &machine.host]);
+            command.args(["--peer-listen", &at(machine.peer_port()), "--peer-advertise", &machine.host]);
             anyhow::Ok(command)
         };
         let mut command;
@@ -77,12 +81,12 @@ impl Serve {
                 command.env("MINIO_PROMETHEUS_AUTH_TYPE", "public");
             }
             Role::Coordinator => {
-                command = member("coordinator", COORDINATOR_PEER_PORT)?;
+                command = member("coordinator")?;
                 command.args(["--coordinator-admin-listen", &at(machine.port())]);
             }
             Role::Node | Role::Spare => {
-                command = member("node", NODE_PEER_PORT)?;
-                command.args(["--listen", &at(machine.port()), "--admin-listen", &at(NODE_ADMIN_PORT)]);
+                command = member("node")?;
+                command.args(["--listen", &at(machine.port()), "--admin-listen", &at(machine.admin_port())]);
                 command.arg("--data").arg(&self.data);
                 command.args(
                     self.machines.log_store(machine).map(|store| format!("--log-bucket={}", bucket(store))),

@@ -125,6 +125,7 @@ async fn puts(client: &Client, store: &Machine) -> Result<u64> {
     Ok(counts.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum::<f64>() as u64)
 }
 
-fn now() -> f64 {
+/// As a Unix time.
+pub fn now() -> f64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
 }

@@ -1,0 +1,169 @@
+//! The clients' part of a whole run: the shops, the on-sale, and an opening beside it.
+
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use futures::future::{OptionFuture, join_all};
+use leasehold_check::fleet::{Machines, Role, watch};
+use leasehold_check::population::{App, Population};
+use leasehold_check::workload::OnSale;
+
+use super::results::{OPENING, SALE, WATCHED};
+use super::{CLUSTER, MACHINES, Site, sleep_until_unix};
+use crate::files;
+use crate::run::Run;
+
+/// What `on-sale` gets unless `--load` says otherwise. The audit is bounded, since every machine waits for it.
+const USUAL_FLAGS: &str = "--events 1 --patience-ms 15000 --audit-every 10 --audit-seconds 60";
+
+#[derive(clap::Args)]
+pub struct Sale {
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(1..))]
+    tenants: u64,
+    /// Ticket shops in all
+    #[arg(long, default_value_t = 60)]
+    functions: u64,
+    /// Deploys in flight
+    #[arg(long, default_value = "200")]
+    parallel: NonZeroUsize,
+    /// How long the load lasts
+    #[arg(long, default_value_t = 90)]
+    pub seconds: u32,
+    /// Flags for `on-sale`, such as "--rate 150000 --ramp 30 --steps 90=225000". Rates are the whole fleet's
+    #[arg(long, value_name = "FLAGS", default_value = "", allow_hyphen_values = true)]
+    load: String,
+    /// At this second, a second on-sale opens on each region's quietest shop
+    #[arg(long, value_name = "SECOND")]
+    opening_at: Option<u32>,
+    /// Its flags
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, requires = "opening_at")]
+    #[arg(default_value = "--rate 1000 --ramp 1 --seconds 30 --events 4")]
+    opening: String,
+}
+
+#[derive(Parser)]
+#[command(name = "on-sale", no_binary_name = true, args_override_self = true)]
+struct Flags {
+    #[command(flatten)]
+    run: Run<OnSale>,
+}
+
+fn parse(given: &str, own: &[&str]) -> Result<Run<OnSale>> {
+    let words = USUAL_FLAGS.split(' ').chain(given.split_whitespace()).chain(own.iter().copied());
+    Ok(Flags::try_parse_from(words).with_context(|| format!("in {given:?}"))?.run)
+}
+
+impl Sale {
+    /// The main load and the opening, with nowhere to go.
+    fn rehearse(&self) -> Result<[Run<OnSale>; 2]> {
+        Ok([parse(&self.load, &["--nodes=none"])?, parse(&self.opening, &["--nodes=none"])?])
+    }
+
+    /// So that a mistake ends every machine's part at once, and not only after the set-up.
+    pub fn check(&self, machines: &Machines) -> Result<()> {
+        let [_, opening] = self.rehearse()?;
+        let ends = self.opening_at.map_or(0, |second| second.saturating_add(opening.seconds));
+        ensure!(ends <= self.seconds, "the opening would end after --seconds");
+        let regions = machines.regions();
+        ensure!(
+            self.functions > 0 && self.functions.is_multiple_of(regions.len() as u64),
+            "--functions must be a multiple of the regions"
+        );
+        for region in &regions {
+            ensure!(machines.in_region(Role::Client, region).count() > 0, "{region} has no client");
+        }
+        machines
+            .with(Role::Client)
+            .try_for_each(|client| machines.hosts_for(client, Vec::new()).map(drop))?;
+        self.population(machines).map(drop)
+    }
+
+    fn population(&self, machines: &Machines) -> Result<Population> {
+        let mut population = Population::new(App::Tickets, self.tenants, self.functions, Vec::new());
+        population.parallel = self.parallel;
+        population.spread_over(machines).map(|()| population)
+    }
+
+    /// The seconds at which the load changes.
+    pub fn changes(&self) -> Vec<usize> {
+        let [main, opening] = self.rehearse().expect("the flags were checked");
+        let opening = self.opening_at.into_iter().flat_map(|second| [second, second + opening.seconds]);
+        main.steps
+            .iter()
+            .map(|(second, _)| *second)
+            .chain([main.ramp])
+            .chain(opening)
+            .map(|it| it as usize)
+            .collect()
+    }
+
+    pub async fn set_up(&self, site: &Site<'_>) -> Result<()> {
+        let urls = Vec::from_iter(site.machines.with(Role::Node).map(|node| node.admin_url() + "/ready"));
+        let waits = urls.iter().map(async |url| {
+            // If the set-up is given up, the nodes that it was waiting for are named.
+            let late = Late(Some(url));
+            site.until_ready(url).await;
+            late.came();
+        });
+        join_all(waits).await;
+        eprintln!("{} nodes are ready", urls.len());
+        self.population(&site.machines)?.create(&site.operator).await
+    }
+
+    /// Does nothing unless this machine is a client. Says whether every answer was right.
+    pub async fn send(&self, site: &Site<'_>, start: u64) -> Result<bool> {
+        let Some(client) = site.own(Role::Client) else { return Ok(true) };
+        let path = |name: &str| site.folder.path().join(name).display().to_string();
+        let result = |kind: &str| site.run.out.join(format!("{}.{kind}", client.host));
+        let run = |flags: &str, kind: &str| {
+            let (machines, cluster, summary) =
+                (path(MACHINES), path(CLUSTER), result(kind).display().to_string());
+            parse(
+                flags,
+                &[
+                    "--machines",
+                    &machines,
+                    "--as",
+                    &client.host,
+                    "--cluster",
+                    &cluster,
+                    "--summary",
+                    &summary,
+                ],
+            )
+        };
+        let (mut main, mut opening) = (run(&self.load, SALE)?, run(&self.opening, OPENING)?);
+        (main.hosts, main.seconds, main.start_at) =
+            (self.population(&site.machines)?.hosts(), self.seconds, Some(start));
+        opening.hosts = main.hosts[main.hosts.len() - site.machines.regions().len()..].to_vec();
+        opening.start_at = self.opening_at.map(|second| start + u64::from(second));
+
+        let watching = async {
+            sleep_until_unix(start - 1).await;
+            let until = start + u64::from(self.seconds) + 1;
+            watch(&site.machines, &site.operator, until, |seen| files::save(&result(WATCHED), seen)).await
+        };
+        let watching = OptionFuture::from((site.first_client() == client).then_some(watching));
+        let opening = OptionFuture::from(self.opening_at.map(|_| opening.run()));
+        let (main, opening, watched) = tokio::join!(main.run(), opening, watching);
+        let summaries = [Some(main?), opening.transpose()?];
+        summaries.iter().flatten().for_each(|summary| println!("{summary}"));
+        watched.transpose()?;
+        Ok(summaries.iter().flatten().all(|summary| summary.is_correct()))
+    }
+}
+
+struct Late<'a>(Option<&'a str>);
+
+impl Late<'_> {
+    fn came(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Late<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|url| eprintln!("never ready: {url}"));
+    }
+}
