@@ -5,6 +5,7 @@
 //! `packed ` or `collect <ticket> ` may come before them: see [`CallKind`].
 //! `depth <number> ` may come before those, and `url <URL> ` before that. A call from a process that runs objects
 //! begins with its [`Origin`]: `from <milliseconds> <namespace> <id> `, with a `?` for each of the two that is unknown.
+//! One from a handler may begin with `ray <its request's ray> `.
 //!
 //! | Target | Text |
 //! | --- | --- |
@@ -30,6 +31,7 @@ pub const INVALID: Failure = Failure::permanent("This stub has no valid address.
 #[derive(Clone, Debug)]
 pub struct Address {
     pub origin: Option<Origin>,
+    pub ray: Option<u64>,
     /// The URL of a `fetch`, where workerd will have sent a tidier one.
     pub url: Option<String>,
     /// How deep in a possible loop the caller is. Only an object knows better than its process.
@@ -75,6 +77,10 @@ impl FromStr for Address {
             Some(rest) => read_origin(rest).map(|(origin, rest)| (Some(origin), rest)).ok_or(INVALID)?,
             None => (None, text),
         };
+        let (ray, text) = match text.strip_prefix("ray ").and_then(|rest| rest.split_once(' ')) {
+            Some((ray, rest)) => (u64::from_str_radix(ray, 16).ok(), rest),
+            None => (None, text),
+        };
         let (url, text) = match text.strip_prefix("url ").and_then(|rest| rest.split_once(' ')) {
             Some((url, rest)) => (Some(url.to_owned()), rest),
             None => (None, text),
@@ -98,6 +104,7 @@ impl FromStr for Address {
         };
         Ok(Self {
             origin,
+            ray,
             url,
             depth,
             kind,

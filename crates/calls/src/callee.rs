@@ -11,12 +11,13 @@ use std::{
 };
 
 use leasehold_member::Miss;
-use leasehold_model::{Epoch, Format};
+use leasehold_model::{Epoch, Format, ShardId};
 use leasehold_objects::{
     Caller, Knock, Refusal, TurnedAway, Visit,
     handover::{CALL_GRACE, WORK_PATIENCE},
 };
 use leasehold_runtime::Agent;
+use leasehold_timing::{Phase, Running, Timer};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -42,10 +43,14 @@ const LINGER: Duration = Duration::from_millis(500);
 pub async fn serve(node: Arc<CallsNode>, stream: impl AsyncRead + AsyncWrite) {
     let trunk = Trunk::new(node.backlogs.clone());
     let debtor = Debtor::new(node.debtors.clone());
-    let arrive = |line, epoch, call| {
+    let arrive = |line: Line, epoch, call| {
         let tenant = node.tenant_of(&call).filter(|_| node.member.format() >= Format::V0_4);
         let debt = tenant.map(|tenant| debtor.arrive(tenant, |credit| trunk.give_credit(tenant, credit)));
-        leasehold_tasks::spawn(answer(node.clone(), trunk.clone(), line, epoch, call, debt));
+        let timer = Timer::for_peer(line.id, Phase::Relaying);
+        leasehold_tasks::spawn(Timer::time(
+            timer,
+            answer(node.clone(), trunk.clone(), line, epoch, call, debt),
+        ));
     };
     if let Err(error) = trunk.serve(stream, Some(&arrive)).await {
         tracing::debug!(%error, "lost the connection for calls from a peer");
@@ -64,6 +69,7 @@ async fn answer(
     let started = async {
         let (call, _debt) = (call, debt);
         let first = line.receive_opening().await.map_err(Miss::Failed)?;
+        leasehold_timing::enter(Phase::Held);
         node.member.hosting(call.shard, epoch).await?;
         let started = start(&node, &call, &line, &first);
         awaited::presuming(&node, call.caller.as_ref(), pin!(started))
@@ -95,6 +101,9 @@ pub struct StartedCall {
     pub object: Line,
     caller: Option<Arc<Agent>>,
     is_nested: bool,
+    shard: ShardId,
+    /// Until it responds, the calls that its object makes are timed as part of it.
+    running: Running,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -144,7 +153,9 @@ async fn try_to_start(
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
     let recipient = Recipient::Object { class: visit.class(), id: key.id };
     let dial = async {
+        leasehold_timing::enter(Phase::Gate);
         let frames = first.frames_for(Some(&*visit.gate())).await?;
+        leasehold_timing::enter(Phase::Pacing);
         let turn = match visit.take_turn(&*switch, || from.is_given_up(first)).await {
             Ok(turn) => turn,
             Err(TurnedAway::Overloaded) => return Err(Failure::OVERLOADED),
@@ -152,16 +163,21 @@ async fn try_to_start(
         };
         switch.wait_for_session(recipient, frames).await;
         let mut frames = switch.import(frames).await?;
+        leasehold_timing::enter(Phase::Object);
+        let running =
+            leasehold_timing::run_as(leasehold_timing::Caller::Object(visit.process().version().tenant, key));
         let object = switch.dial(recipient, call.cf.as_deref(), &mut frames, Some(visit.gate()))?;
         turn.sent(&switch);
-        Ok(Some(object))
+        Ok(Some((object, running)))
     };
     let object = tokio::select! {
         biased;
         () = visit.cut() => return Err(Miss::NotHere { epoch: node.member.epoch(call.shard) }),
         object = dial => object.map_err(Miss::Failed)?,
     };
-    Ok(object.map(|object| StartedCall {
+    Ok(object.map(|(object, running)| StartedCall {
+        running,
+        shard: call.shard,
         object,
         visit,
         caller: call.caller.clone(),
@@ -188,10 +204,12 @@ impl StartedCall {
         let await_callee = |due| callee.as_ref().map(|callee| callee.await_until(due));
         let (cut, visit, responding) = (self.visit.cut(), Mutex::new(self.visit), Notify::new());
         let has_sent = AtomicBool::new(false);
+        let mut running = Some(self.running);
         let note = |progress| {
             has_sent.store(true, Relaxed);
             if progress >= Progress::Responding {
                 responding.notify_one();
+                running.take().inspect(|_| leasehold_timing::steps::answered(self.shard));
             }
             if progress == Progress::Answered {
                 visit.lock().idle();

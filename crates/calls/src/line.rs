@@ -21,6 +21,7 @@ use futures::{
 };
 use leasehold_model::Epoch;
 use leasehold_runtime::{Agent, Ahead, Awaiting, Gate, Origin};
+use leasehold_timing::Phase;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 
@@ -441,6 +442,9 @@ impl Line {
                     if self.tells_of_undone_writes(&batch) {
                         return Failure::RESET;
                     }
+                    if batch.progress > Progress::Running && matches!(side, Side::Callee(_)) {
+                        leasehold_timing::end();
+                    }
                     if let Err(failure) = self.hand_over(&mut batch, to, side).await {
                         return failure;
                     }
@@ -448,6 +452,9 @@ impl Line {
                 }
                 next = self.inbox.next(), if is_open => match next {
                     Ok(batch) => {
+                        if batch.progress > Progress::Running && matches!(side, Side::Callee(_)) {
+                            leasehold_timing::enter(Phase::Gate);
+                        }
                         let mut pass = MaybeDone::Future(self.pass_to(to.gate.as_ref()));
                         let _ = futures::poll!(&mut pass);
                         held.push_back((batch, pass));

@@ -129,7 +129,8 @@ impl Trunk {
     pub fn new(backlogs: Arc<Backlogs>) -> Arc<Self> {
         Arc::new(Self {
             credits: Credits::default(),
-            lines: Mutex::default(),
+            // Both nodes know a call's leg by its line, so no two trunks should number theirs alike.
+            lines: Mutex::new(Lines { last: rand::random::<LineId>() >> 16, ..Lines::default() }),
             outbox: Outbox::default(),
             backlogs,
             silent_beats: 0.into(),

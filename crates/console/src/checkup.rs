@@ -148,7 +148,7 @@ impl Console {
     /// The least by which a peer's clock must differ from ours, in milliseconds.
     async fn skew(&self, peer: &Node) -> Result<u64, String> {
         let sent = self.env.wall_ms();
-        let theirs: u64 = self.ask(peer, "/console/clock", PEER_PATIENCE).await?;
+        let theirs: u64 = self.ask(&peer.address, "/console/clock", PEER_PATIENCE).await?;
         Ok(sent.saturating_sub(theirs).max(theirs.saturating_sub(self.env.wall_ms())))
     }
 

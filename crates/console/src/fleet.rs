@@ -6,6 +6,7 @@ use axum::body::{Body, to_bytes};
 use futures::{StreamExt, stream};
 use http::Request;
 use leasehold_control::Node;
+use leasehold_model::Address;
 use serde::de::DeserializeOwned;
 
 use crate::Console;
@@ -17,12 +18,12 @@ impl Console {
     /// The error says why there was no answer.
     pub(crate) async fn ask<T: DeserializeOwned>(
         &self,
-        node: &Node,
+        node: &Address,
         path: &str,
         patience: Duration,
     ) -> Result<T, String> {
         let exchange = async {
-            let response = self.peers.request(&node.address, Request::get(path).body(Body::empty())?).await?;
+            let response = self.peers.request(node, Request::get(path).body(Body::empty())?).await?;
             let body = to_bytes(response.into_body(), MAX_ANSWER_BYTES).await?;
             Ok::<_, axum::BoxError>(serde_json::from_slice(&body)?)
         };
@@ -36,7 +37,8 @@ impl Console {
         path: &str,
         patience: Duration,
     ) -> Vec<(Arc<Node>, Result<T, String>)> {
-        let ask = |node: Arc<Node>| async move { (node.clone(), self.ask(&node, path, patience).await) };
+        let ask =
+            |node: Arc<Node>| async move { (node.clone(), self.ask(&node.address, path, patience).await) };
         let mut answers: Vec<_> =
             stream::iter(self.member.nodes()).map(ask).buffer_unordered(AT_ONCE).collect().await;
         answers.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));

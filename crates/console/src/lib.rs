@@ -13,6 +13,7 @@ mod pages;
 mod report;
 mod roster;
 mod samples;
+mod traces;
 
 use std::{collections::BTreeMap, ops::Deref, path::PathBuf, sync::Arc};
 
@@ -27,6 +28,7 @@ use leasehold_model::Env;
 use leasehold_objects::Objects;
 use leasehold_peer::Peers;
 use leasehold_runtime::Runtimes;
+use leasehold_timing::Trace;
 use parking_lot::Mutex;
 
 pub use crate::{
@@ -37,7 +39,7 @@ pub use crate::{
     roster::{Registration, Role, Roster, RosterEntry},
     samples::{Percentiles, Rates},
 };
-use crate::{report::Hottest, samples::Recent};
+use crate::{report::Hottest, samples::Recent, traces::Rounds};
 
 /// The rest of the node, as the console needs it.
 pub struct Parts {
@@ -51,6 +53,8 @@ pub struct Parts {
     pub certificates: Option<leasehold_certificates::Watch>,
     /// This process's metrics, in Prometheus's text format.
     pub metrics: Box<dyn Fn() -> String + Send + Sync>,
+    /// Gets each trace that this node makes.
+    pub export: Box<dyn Fn(&Trace) + Send + Sync>,
 }
 
 #[derive(Clone)]
@@ -58,6 +62,7 @@ pub struct Console {
     parts: Arc<Parts>,
     recent: Arc<Mutex<Recent>>,
     hottest: Arc<Mutex<Hottest>>,
+    rounds: Arc<Mutex<Rounds>>,
     /// The roster as it was last read, by key.
     enrolled: Arc<Mutex<BTreeMap<String, RosterEntry>>>,
 }
@@ -71,15 +76,17 @@ impl Deref for Console {
 }
 
 impl Console {
-    /// Starts taking a sample of this node's metrics every second.
+    /// Starts taking a sample of this node's metrics, and of its requests, every second.
     pub fn start(parts: Parts) -> Self {
         let console = Self {
             parts: parts.into(),
             recent: Arc::default(),
             hottest: Arc::default(),
+            rounds: Arc::default(),
             enrolled: Arc::default(),
         };
         console.env.spawn(console.clone().sample_forever());
+        console.env.spawn(console.clone().trace_forever());
         console
     }
 
@@ -90,6 +97,8 @@ impl Console {
             .route("/client/v4/operator/awaited/{coordinator}", delete(overview::declare_dead))
             .route("/client/v4/operator/outages", get(overview::outages))
             .route("/client/v4/operator/figures", get(overview::figures))
+            .route("/client/v4/operator/phases", get(traces::phases))
+            .route("/client/v4/operator/traces", get(traces::for_operator))
             .route("/client/v4/operator/deployments", get(catalog::deployments))
             .route("/client/v4/operator/deployments/{tenant}/{function}", get(catalog::history))
             .route("/client/v4/operator/known-tenants", get(catalog::tenants))
@@ -105,6 +114,8 @@ impl Console {
         Router::new()
             .route("/console/pulse/{since}", get(report::of_node))
             .route("/console/objects/{namespace}/{id}", get(locate::on_node))
+            .route("/console/leg", get(traces::leg))
+            .route("/console/traces", get(traces::for_peer))
             .route("/console/checkup", get(checkup::of_node))
             .route("/console/clock", get(checkup::clock))
             .with_state(self.clone())

@@ -59,7 +59,7 @@ pub async fn in_cluster(
     };
     let owner = owner.ok_or_else(moving)?;
     let answer: Option<Location> = (console
-        .ask(&owner, &format!("/console/objects/{namespace}/{id}"), PATIENCE)
+        .ask(&owner.address, &format!("/console/objects/{namespace}/{id}"), PATIENCE)
         .await)
         .map_err(|why| ApiError::unavailable(format!("its shard, {shard}, is on {}: {why}", owner.name)))?;
     ok(answer.ok_or_else(moving)?)

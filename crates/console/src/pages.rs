@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = &files![
     "logs.js",
     "main.js",
     "nodes.js",
+    "phases.js",
     "plot.js",
     "shards.js",
     "tables.js",

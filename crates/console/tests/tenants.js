@@ -16,6 +16,10 @@ await inConsole(async ({ page, see, shoot, signIn, settings: { token } }) => {
   await writes.filter({ hasText: /\d m?s p50.*\d ms a put/ }).waitFor();
   await writes.filter({ hasText: /([6-9]\d\d ms|\d s) p50[12]\d\d ms a put/ }).waitFor();
 
+  await see("#phases thead", /Typical: ([6-9]\d\d ms|\d\.\d s)/);
+  await see("#phases tbody tr", /^Gate: .*(\d{3} ms|\d s)/);
+  await see("#culprits tbody tr:first-child", /^node\d/);
+
   const rows = page.locator("#tenants tbody tr");
   assert.equal(await rows.count(), 50);
   await page.getByRole("button", { name: "These are 50 of 60. Show all" }).click();

@@ -5,6 +5,7 @@ import { compare, report } from "./events.js";
 import { ask, Feed, signOut } from "./feed.js";
 import { problemsOf, showHealth } from "./health.js";
 import { colourOf, processesOf, showNodes } from "./nodes.js";
+import { showPhases } from "./phases.js";
 import { plottedThrough, showPlots } from "./plot.js";
 import { showShards, spotlight } from "./shards.js";
 import { showDeployments, showFunctions, showHistory, showHottest, showTenants } from "./tables.js";
@@ -22,6 +23,8 @@ const figures = new Feed(() => `figures?since=${plottedThrough()}`, 1000, ({ sec
   showPlots(seconds);
   showTables();
 });
+/** @type {Feed<Phases>} */
+const phases = new Feed(() => "phases", 5000, showTables);
 /** @type {Feed<Roster>} */
 const roster = new Feed(() => "roster", 1000);
 /** @type {Feed<Outage[]>} */
@@ -58,6 +61,7 @@ function showCondition() {
 }
 
 function showTables() {
+  showPhases(phases);
   showHottest(figures);
   showTenants(tenants, figures.current, chosen.tenant);
   showFunctions(figures, chosen.tenant, chosen.function);
@@ -105,14 +109,14 @@ function open() {
   byId("nodes").addEventListener("click", forget);
   byId("tenants").addEventListener("click", chooseTenant);
   for (const id of ["functions", "deployments"]) byId(id).addEventListener("click", chooseFunction);
-  for (const id of ["tenant-filter", "tenant-order", "function-order"]) byId(id).addEventListener("input", showTables);
+  for (const id of ["tenant-filter", "tenant-order", "function-order", "phase-kind"]) byId(id).addEventListener("input", showTables);
   for (const button of ["more-tenants", "more-functions"].map(byId)) {
     button.addEventListener("click", () => {
       button.ariaExpanded = String(button.ariaExpanded !== "true");
       showTables();
     });
   }
-  for (const feed of [cluster, figures, roster, outages, tenants, deployments, history]) feed.restart();
+  for (const feed of [cluster, figures, phases, roster, outages, tenants, deployments, history]) feed.restart();
   byId("usage-period").addEventListener("input", () => followUsage(chosen.tenant));
   followUsage(undefined);
   setInterval(showCondition, 500);

@@ -156,3 +156,29 @@ interface ClusterEvent {
   tone: Tone;
   text: string;
 }
+
+/** `src/traces.rs` defines it. */
+interface Phases {
+  seconds: number;
+  /** Each with its meaning, in the order in which a write meets them. */
+  phases: [string, string][];
+  writes: Breakdown;
+  reads: Breakdown;
+}
+
+interface Breakdown {
+  traces: number;
+  typical: Band;
+  slowest: Band;
+  culprits: Culprit[];
+}
+
+interface Band {
+  phases_ms: Record<string, number>;
+}
+
+interface Culprit {
+  node: string;
+  share: number;
+  phase: string;
+}

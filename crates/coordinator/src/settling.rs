@@ -94,6 +94,7 @@ pub(super) async fn settle_node(
     }
     leadership.decide(|leader, now| leader.settled(now, node, &handover));
     let took = leadership.env.now() - began;
+    leasehold_timing::steps::step("sealed", held.iter().map(|(shard, _)| *shard));
     tracing::info!(incarnation = %node, shards = held.len(), ?took, "sealed a node's log");
     metrics::histogram!("leasehold_settle_seconds").record(took);
     if let Some(bucket) = own_bucket {

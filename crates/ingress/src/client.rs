@@ -22,6 +22,11 @@ const REAL_IP: HeaderName = HeaderName::from_static("x-real-ip");
 const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 const FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
 
+/// Of a request that has been introduced.
+pub(crate) fn ray_of<B>(request: &Request<B>) -> Option<leasehold_logbook::Ray> {
+    request.headers().get(RAY)?.to_str().ok()?.parse().ok()
+}
+
 /// Headers that functions or the platform take on trust.
 fn is_ours(name: &HeaderName) -> bool {
     let name = name.as_str();

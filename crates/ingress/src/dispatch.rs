@@ -5,10 +5,10 @@ use std::pin::pin;
 use axum::{body::Body, response::IntoResponse};
 use http::{Request, Response, header::UPGRADE};
 use leasehold_assets::Routed;
-use leasehold_logbook::Ray;
+use leasehold_timing::{Caller, Phase};
 
 use crate::{
-    Ingress, admission::Lane, client::RAY, listener::Place, refusal::Refusal, resolve::Target, routing::Rate,
+    Ingress, admission::Lane, client::ray_of, listener::Place, refusal::Refusal, resolve::Target, routing::Rate,
 };
 
 impl Ingress {
@@ -45,6 +45,7 @@ impl Ingress {
     ) -> Result<Response<Body>, Refusal> {
         let lane = Lane::of(function, request.uri().path());
         let run = pin!(async {
+            leasehold_timing::enter(Phase::Starting);
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
                 tracing::warn!(%version, %error, "could not load a function's code");
                 Refusal::CodeUnavailable
@@ -56,9 +57,14 @@ impl Ingress {
             Ok(match routed {
                 Routed::Served(response) => response,
                 Routed::Function(request) => {
-                    let ray = request.headers().get(RAY).and_then(|it| it.to_str().ok()?.parse::<Ray>().ok());
+                    let ray = ray_of(&request);
                     let answer = match self.runtimes.book_at(depth, tenant, version).await {
-                        Ok(booking) => booking.fetch(request).await,
+                        Ok(booking) => {
+                            let _running = ray
+                                .map(|ray| leasehold_timing::run_as(Caller::Request(tenant.id, ray.into())));
+                            leasehold_timing::enter(Phase::Handler);
+                            booking.fetch(request).await
+                        }
                         Err(error) => Err(error),
                     };
                     match (&answer, ray) {
@@ -72,6 +78,7 @@ impl Ingress {
                 }
             })
         });
+        leasehold_timing::enter(Phase::Door);
         if let Some(start) = self.runtimes.replacement(function, version).filter(|_| depth == 0) {
             Box::pin(self.admission.wait_for(start)).await;
         }

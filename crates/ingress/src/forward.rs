@@ -26,9 +26,11 @@ use leasehold_model::{CallError, FunctionId, VersionId};
 use leasehold_peer::Peers;
 use leasehold_runtime::CfBlob;
 use leasehold_services::KvWrites;
+use leasehold_timing::{Phase, Timer};
 
 use crate::{
     Ingress,
+    client::ray_of,
     envelope::{Envelope, to_header},
     late_news::{self, Entries, LateNews},
     refusal::Refusal,
@@ -78,6 +80,7 @@ impl Ingress {
         // HTTP/2 would drop each header that this one names, the platform's own included.
         request.headers_mut().remove(CONNECTION);
         metrics::counter!("leasehold_requests_forwarded_total").increment(1);
+        ray_of(&request).inspect(|ray| leasehold_timing::leave_for(Phase::Forwarding, node, (*ray).into()));
         let response = tokio::select! {
             biased;
             response = peers.request(node, request) => response,
@@ -133,7 +136,8 @@ async fn run(
     let working = ingress.forwarded.token();
     let mut running = ingress.forwarder.kv_writes.hear(target.tenant.id, &kv_news);
     let entered = ingress.forwarder.entries.enter(target.tenant.id, &entry, &running);
-    let mut response = match ingress.run_here(&target, request).await {
+    let timer = ray_of(&request).map(|ray| Timer::for_peer(ray.into(), Phase::Routing));
+    let mut response = match Timer::time(timer, ingress.run_here(&target, request)).await {
         // With no body, the sender has nothing to cancel.
         Err(Refusal::Overloaded { retry_seconds }) => {
             (StatusCode::SERVICE_UNAVAILABLE, [(SHED, HeaderValue::from(retry_seconds))]).into_response()

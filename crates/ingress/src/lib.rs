@@ -39,6 +39,7 @@ use leasehold_peer::Peers;
 use leasehold_runtime::{MOST_FUNCTIONS, Runtimes, hops_left, marked_depth};
 use leasehold_services::Services;
 use leasehold_streams::Counted;
+use leasehold_timing::Timer;
 pub use listener::{Connection, Listeners};
 pub use location::{DatabaseError, Locator, SiteField};
 pub use processors::Processors;
@@ -131,14 +132,15 @@ impl Ingress {
         connection: Connection,
         mut request: Request<Body>,
     ) -> Response<Body> {
-        let mut tally = Tally::begin(&self.member);
-        let own_ray = self.logbook.new_ray();
+        let (own_ray, is_write) = (self.logbook.new_ray(), !request.method().is_safe());
+        let mut tally = Tally::begin(&self.member, own_ray, is_write);
+        let timer = tally.timer.clone();
         let id = own_ray.to_string();
         let mut ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
         // It never repeats, and would only push other headers out of HTTP/2's table.
         ray.set_sensitive(true);
         let (mut attempt, mut visit) = (None, None);
-        let (protocol, is_write) = (request.version(), !request.method().is_safe());
+        let protocol = request.version();
         let mut accepted = Some(Accepted::by(request.headers()));
         let may_upgrade = request.headers().contains_key(UPGRADE);
         let place =
@@ -196,7 +198,7 @@ impl Ingress {
             };
             if overrun.happened() { Err(Refusal::BodyTooLarge) } else { response }
         };
-        let answer = answer.instrument(tracing::info_span!("request", id)).await;
+        let answer = Timer::time(timer, answer).instrument(tracing::info_span!("request", id)).await;
         let refusal = answer.as_ref().err().copied();
         let mut response = answer.unwrap_or_else(IntoResponse::into_response);
         if let Some(accepted) = accepted {

@@ -52,6 +52,12 @@ impl FromStr for Ray {
     }
 }
 
+impl From<Ray> for u64 {
+    fn from(ray: Ray) -> Self {
+        ray.0
+    }
+}
+
 impl From<Ray> for String {
     fn from(ray: Ray) -> Self {
         ray.to_string()

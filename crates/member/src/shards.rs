@@ -12,6 +12,7 @@ use leasehold_control::{
 };
 use leasehold_model::{Epoch, GroupId, Incarnation, ShardId};
 use leasehold_storage::{Assignment, Storage};
+use leasehold_timing::steps::step;
 
 use super::{Heirs, Shared, View, Workload};
 
@@ -76,6 +77,7 @@ impl Holder {
             self.storage.discard(&gone);
         }
         if !new.is_empty() {
+            step("assigned", new.iter().map(|assignment| assignment.shard));
             self.storage.adopt(new);
         }
     }
@@ -146,6 +148,7 @@ pub(super) async fn release_recalled(
         until(&shared.view, |view| !recalled(view).is_empty()).await;
         let began = shared.env.now();
         let first = BTreeSet::from_iter(recalled(&shared.view.borrow()).into_iter().map(|(shard, _)| shard));
+        step("taken up by the owner", first.iter().copied());
         let is_hurried = tokio::select! {
             biased;
             () = until_unfit() => true,
@@ -161,6 +164,7 @@ pub(super) async fn release_recalled(
             continue;
         }
         let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
+        step("work finished", shards.iter().copied());
         if view.map.standing(node) != Some(Standing::Sidelined) {
             let can_serve =
                 !shared.is_hurried.load(Ordering::Relaxed) && !has_bad_disk(&shared.defects.borrow());
@@ -182,10 +186,13 @@ pub(super) async fn release_recalled(
         // Released shards have no owner until the leader hears, so don't start without one.
         shared.link.tell(&Request::Ping).await;
         let served_for = shared.env.now() - began;
+        step("heirs warm, calls held", shards.iter().copied());
         let mut parts = workload.before_release(shards);
         while let Some((shards, prepared)) = parts.next().await {
             let calls_ended_after = shared.env.now() - began;
+            step("objects left", shards.iter().copied());
             let Ok(estate) = storage.release(&shards).await else { return };
+            step("released", shards.iter().copied());
             drop(prepared);
             let shards = BTreeSet::from_iter(shards);
             let released = Vec::from_iter(held.iter().copied().filter(|(shard, _)| shards.contains(shard)));

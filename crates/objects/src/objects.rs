@@ -274,9 +274,11 @@ impl ObjectsNode {
         }
         let mut began = Instant::now();
         loop {
+            leasehold_timing::enter(leasehold_timing::Phase::Held);
             if self.doors.pass(shard, key.kind, knock.agent).await {
                 began = Instant::now();
             }
+            leasehold_timing::enter(leasehold_timing::Phase::Opening);
             let visit = self.grant(shard, key, name, is_for_alarm)?.visit(name, knock, version);
             // The opening itself goes on.
             let late = |_| Refusal::Unavailable("it is still being opened".into());

@@ -24,5 +24,5 @@ pub use breakdown::{Band, Breakdown, Culprit};
 pub use path::{Question, Stretch, answer};
 pub use phase::Phase;
 pub use sample::{Outcome, Request, Sampled, sample, take_sample};
-pub use timer::{Caller, Running, Timer, end, enter, leave_for, run_as};
+pub use timer::{Caller, Running, Timer, end, enter, leave_for, run_as, wait_on};
 pub use trace::{Part, Round, Trace};

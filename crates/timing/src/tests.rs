@@ -122,19 +122,22 @@ fn a_leg_ends_when_its_work_is_dropped_and_holds_only_so_many_stamps() {
 
 #[test]
 fn other_nodes_fill_in_their_legs_and_a_silent_one_is_named() {
-    let entry = leg(Instant::now(), &[(0, Routing), (10, Forwarding)], Some(110), Vec::new());
-    entry.0.course.lock().departures.push((1, "home".into(), 1));
+    let entry = leg(Instant::now(), &[(0, Routing), (90, Door), (100, Forwarding)], Some(1100), Vec::new());
+    entry.0.course.lock().departures.push((2, "home".into(), 1));
     let ask = async |node: Address, question: Question| {
         let stretch = |phase, micros, away| Stretch { phase, micros, away };
         assert!(question.has_failed);
         (&*node.0 == "home")
-            .then(|| vec![stretch(Handler, 20, None), stretch(Calling, 60, Some(("owner".into(), 2)))])
+            .then(|| vec![stretch(Handler, 200, None), stretch(Calling, 600, Some(("owner".into(), 2)))])
     };
     let sampled = Sampled { request: request(Outcome::Abandoned), timer: entry, weight: 1 };
     let trace = block_on(sampled.trace(&"entry".into(), ask));
     let parts = Vec::from_iter(trace.parts.iter().map(|part| (part.phase, &*part.node, part.micros)));
-    let there = (Forwarding, "home", 10);
-    assert_eq!(parts, [(Routing, "entry", 10), there, (Handler, "home", 20), (Unseen, "owner", 60), there]);
+    let there = (Forwarding, "home", 100);
+    assert_eq!(
+        parts,
+        [(Routing, "entry", 100), there, (Handler, "home", 200), (Unseen, "owner", 600), there]
+    );
 }
 
 #[test]

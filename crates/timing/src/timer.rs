@@ -23,6 +23,8 @@ const DEEPEST: u8 = 8;
 /// About 10 MB, and 10 s or more of a busy node. An older leg is [unseen](Phase::Unseen).
 const KEPT_LEGS: usize = 32_768;
 
+pub(crate) const NO_LEG: u64 = 0;
+
 tokio::task_local! {
     static CURRENT: Option<Timer>;
 }
@@ -50,12 +52,12 @@ pub(crate) struct Course {
     pub ended: Option<u32>,
 }
 
-/// Whose code is making a call.
+/// Whose code is making a call. Its process says, but the node knows that process's tenant, so none can pose as another's.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Caller {
-    /// A handler, by the ray that its process names. The tenant is known from the process, and so can't be forged.
+    /// A handler, by its request's ray.
     Request(TenantId, u64),
-    Object(ObjectKey),
+    Object(TenantId, ObjectKey),
 }
 
 /// Nothing tells for which of its calls an object makes another, so that counts only while it has just one.
@@ -90,7 +92,7 @@ impl Timer {
         course.calls.push(call.clone());
         drop(course);
         // Nobody asks for it, but a kept leg holds its calls, and so they must count against the limit.
-        Some(call.keep(0))
+        Some(call.keep(NO_LEG))
     }
 
     fn keep(self, number: u64) -> Self {
@@ -160,6 +162,11 @@ pub fn enter(phase: Phase) {
 /// From now on, this task's leg waits for one that another node keeps under `number`. What that doesn't explain is `phase`.
 pub fn leave_for(phase: Phase, node: &Address, number: u64) {
     with_current(|timer| timer.stamp(phase, Some((node, number))));
+}
+
+/// From now on, this task's leg is in `phase`, which is another node's doing, though that node has no leg for it.
+pub fn wait_on(phase: Phase, node: &Address) {
+    leave_for(phase, node, NO_LEG);
 }
 
 /// Ends this task's leg, though the task goes on.

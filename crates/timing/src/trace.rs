@@ -12,10 +12,12 @@ use futures::future::{BoxFuture, join_all};
 use leasehold_model::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{Outcome, Phase, Question, Sampled, Stretch};
+use crate::{Outcome, Phase, Question, Sampled, Stretch, timer::NO_LEG};
 
 /// A request's further legs are unseen.
 const MOST_QUESTIONS: u32 = 16;
+/// A shorter part is no wait, and joins the one before.
+const LEAST_MICROS: u32 = 20;
 
 /// One sample of a node's requests.
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,6 +66,12 @@ impl Sampled {
     {
         let has_failed = self.request.outcome != Outcome::Ok;
         let inquiry = Inquiry { ask, has_failed, asked: AtomicU32::new(0) };
+        let mut parts = inquiry.fill_in(own.clone(), self.timer.path(u32::MAX, has_failed)).await;
+        parts.dedup_by(|next, last| {
+            let joins = next.node == last.node && (next.phase == last.phase || next.micros < LEAST_MICROS);
+            last.micros += if joins { next.micros } else { 0 };
+            joins
+        });
         let began =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.timer.0.began.elapsed());
         Trace {
@@ -74,7 +82,7 @@ impl Sampled {
             outcome: self.request.outcome,
             began_unix_micros: began.as_micros() as u64,
             weight: self.weight.into(),
-            parts: inquiry.fill_in(own.clone(), self.timer.path(u32::MAX, has_failed)).await,
+            parts,
         }
     }
 }
@@ -101,6 +109,9 @@ where
     async fn explain(&self, node: Address, Stretch { phase, micros, away }: Stretch) -> Vec<Part> {
         let Some((far, leg)) = away else { return vec![Part { phase, node: node.0, micros }] };
         let part = |phase, micros| (micros > 0).then(|| Part { phase, node: far.0.clone(), micros });
+        if leg == NO_LEG {
+            return part(phase, micros).into_iter().collect();
+        }
         let path = match self.asked.fetch_add(1, Relaxed) < MOST_QUESTIONS {
             true => {
                 (self.ask)(far.clone(), Question { leg, within_micros: micros, has_failed: self.has_failed })

@@ -145,6 +145,15 @@ impl Balancer {
         let (balancer, address, node) = (Arc::downgrade(&self), node.address, Arc::downgrade(&{ node }));
         drop(self);
         while let Some((balancer, node)) = balancer.upgrade().zip(node.upgrade()) {
+            // One that takes connections again may be too busy to pass the check, and still be better than none.
+            if node.refusing.load(Relaxed)
+                && matches!(
+                    tokio::time::timeout(HEALTH_TIMEOUT, TcpStream::connect(address)).await,
+                    Ok(Ok(_))
+                )
+            {
+                node.refusing.store(false, Relaxed);
+            }
             if balancer.exchange(address, &request, HEALTH_TIMEOUT).await.is_ok() {
                 return node.down.store(false, Relaxed);
             }

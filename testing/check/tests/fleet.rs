@@ -92,3 +92,40 @@ async fn a_fleet_is_started_filled_and_loaded_and_a_lost_nodes_stall_is_timed_ap
     assert!(line(&victim.to_string()).contains("stalls of 1 s or more, the longest"));
     assert!(!report.contains("not located"));
 }
+
+#[tokio::test]
+async fn one_command_on_every_machine_makes_a_whole_run_and_its_table() {
+    let folder = &Scratch::under("/dev/shm".as_ref());
+    let hosts @ [store, first, second, spare, client] = [(); 5].map(|()| own_ip());
+    let machines = format!(
+        "control:east:{store} coordinator:east:{store} node:east:{first} node:east:{second} spare:east:{spare} client:east:{client}"
+    );
+    let faults = format!("--fault 4:start:{spare} --fault 8:kill:{second}");
+    let part = async |host| {
+        let load = "--tenants 6 --functions 6 --seconds 20 --load=--rate=60";
+        run(
+            folder,
+            &format!("check fleet --as {host} --out out/{host} --data data {load} {faults} {machines}"),
+        )
+        .await
+    };
+    let printed = futures::future::join_all(hosts.map(part)).await;
+    assert!(printed[4].contains("no violation"), "{printed:?}");
+    assert_eq!(std::fs::read_dir(folder.join("data")).unwrap().count(), 0);
+
+    let table = run(folder, "check table out").await;
+    eprintln!("{table}");
+    let rows = [
+        "From 5 machines",
+        "## Seconds 4 to 8",
+        "| Objects: queued and running |",
+        "| **In all, at the client** |",
+        "| Taken by its host |",
+        "| Why the last were last |",
+        &format!("| A failover: seconds from the fault on {second} |"),
+        "| sealed | 1 |",
+        "| first call answered |",
+        "no violation",
+    ];
+    rows.iter().for_each(|row| assert!(table.contains(row), "no {row}"));
+}

@@ -109,6 +109,8 @@ const READ: &str = "
 
     GET /operator/status
     GET /operator/figures
+    GET /operator/phases
+    GET /operator/traces
     GET /operator/checkup
     GET /operator/roster
     GET /operator/outages

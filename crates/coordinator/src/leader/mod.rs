@@ -37,6 +37,7 @@ use leasehold_model::{
     Epoch, GroupId, Incarnation, ShardId, Tick,
     catalog::{Conflict, Edit, Transaction},
 };
+use leasehold_timing::steps;
 
 use self::{
     buckets::BucketWatch,
@@ -277,6 +278,18 @@ impl Leader {
     }
 
     fn record(&mut self, change: Change) {
+        match &change {
+            Change::Recall(span, _) | Change::RecallAtOnce(span, _) => {
+                steps::step(steps::ORDERED, span.shards())
+            }
+            Change::Stand(node, Standing::Expired) => {
+                steps::step(
+                    steps::EXPIRED,
+                    self.state.map.runs_of(*node).flat_map(|(span, _)| span.shards()),
+                );
+            }
+            _ => {}
+        }
         if matches!(change, Change::Recall(..) | Change::RecallAtOnce(..) | Change::Vacate(..)) {
             self.moving_until = self.last_tick + LONGEST_MOVE;
         }

@@ -69,7 +69,9 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         bucket: process.buckets.named(member.config().log_bucket.as_ref())?,
         days: settings.log_days,
     });
-    let (runtimes, incoming) = runtimes::start(&settings, &process, &member, logbook.clone()).await?;
+    let collector = collector::start(&settings.collector, &member)?;
+    let (runtimes, incoming) =
+        runtimes::start(&settings, &process, &member, logbook.clone(), collector.clone()).await?;
     let objects = leasehold_objects::Options::new(settings.data.join("objects"), leasehold_services::code);
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
     let acme = start_acme(&settings, ports.certificates.clone(), &process, &member).await;
@@ -155,7 +157,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         objects: objects.clone(),
         data_dir: settings.data.clone(),
         certificates: ports.certificates.clone().map(|tls| Watch::start(tls, acme.clone())),
-        metrics: Box::new(move || scraped.render()),
+        metrics: Box::new(move || scraped.render_all_but_details()),
+        export: Box::new(move |trace| collector.iter().for_each(|it| it.collect_timings(trace))),
     });
 
     let hearing = member.clone();

@@ -7,7 +7,7 @@ use leasehold_logbook::Logbook;
 use leasehold_member::Member;
 use leasehold_runtime::{Incoming, Options, Runtimes, Surroundings, Tools, Versions};
 
-use super::{Arguments, code::CodePeers, collector, machines};
+use super::{Arguments, code::CodePeers, collector::Exporter, machines};
 use crate::process::Process;
 
 pub async fn start(
@@ -15,6 +15,7 @@ pub async fn start(
     process: &Process,
     member: &Member,
     logbook: Arc<Logbook>,
+    collector: Option<Arc<Exporter>>,
 ) -> anyhow::Result<(Runtimes, Incoming)> {
     let tools = Tools::new(Tools::default_cache());
     let workerd = match tools.aligned_workerd().await {
@@ -44,7 +45,7 @@ pub async fn start(
             let networks = catalog.tenant(id).into_iter().flat_map(|tenant| &tenant.networks);
             networks.filter_map(|network| network.parse().ok()).collect()
         }),
-        collector: collector::start(&settings.collector, member)?,
+        collector: collector.map(|it| it as _),
         logbook: Some(logbook),
         wirings: leasehold_services::wiring,
     };

@@ -2,6 +2,7 @@
 
 mod console;
 mod outages;
+mod timers;
 
 use std::time::Duration;
 

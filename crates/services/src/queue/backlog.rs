@@ -124,6 +124,7 @@ impl Object for Backlog {
         if std::mem::replace(&mut self.saved_totals, self.totals) != self.totals {
             turn.execute("REPLACE INTO totals VALUES (0, ?, ?)", self.totals)?;
         }
+        super::gauges::note(turn.key.namespace, self.metrics(turn)?);
         Ok(wake_ms.into_iter().chain(self.deadlines.next_ms()).chain(self.countdowns.wake_ms(turn)).min())
     }
 }

@@ -4,6 +4,7 @@
 mod backlog;
 mod calls;
 mod delivery;
+mod gauges;
 mod lease;
 mod producer;
 mod routes;

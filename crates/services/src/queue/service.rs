@@ -17,7 +17,7 @@ use leasehold_runtime::config::{Value, Wiring};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{DELAY_SECONDS, KIND, Queues, calls, delivery, lease, routes, settings::QueueSettings};
+use super::{DELAY_SECONDS, KIND, Queues, calls, delivery, gauges, lease, routes, settings::QueueSettings};
 use crate::{
     service::{Bound, Definition, Layout, Node, Service, data_routes},
     wire::{Error, Incoming, Result},
@@ -82,6 +82,7 @@ impl Service for Queues {
             Self { backlogs, runtimes: node.runtimes.clone(), handlers: Arc::new(Lru::new(1 << 20)) };
         jobs.run_with(queues.clone(), Self::dispatch);
         queues.backlogs.follow_catalog(Self::configured);
+        node.native.env.spawn(gauges::publish_forever(node.native.env.clone(), node.native.member.clone()));
         queues
     }
 

@@ -150,6 +150,7 @@ impl StorageNode {
         });
         let Some((slot, shards)) = queued else { return };
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
+        leasehold_timing::steps::adopted(shards.keys().copied());
         self.grants.update(|grants| {
             for (shard, epoch) in shards {
                 if let Some(phase) = grants.phase(shard, epoch).filter(|phase| phase.is_pending()) {

@@ -5,6 +5,7 @@
 import workers from "cloudflare-internal:workers";
 import hooks from "node-internal:async_hooks";
 import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, uncurry } from "leasehold:primordials";
+import { findRaysWith } from "leasehold:ways";
 
 /** @typedef {Request | string} Running A request, or the ray that was made for another event. */
 
@@ -17,6 +18,7 @@ const { stringify } = JSON;
 const { now } = Date;
 const randomUUID = crypto.randomUUID.bind(crypto);
 const then = uncurry(Promise.prototype.then);
+const isRay = RegExp.prototype.test.bind(/^[\da-f]{16}$/);
 const print = console.log.bind(console);
 /** @type {ContextStore<Running>} */
 const context = new hooks.AsyncLocalStorage();
@@ -39,6 +41,16 @@ export function markSpansOf(tracing) {
 
 /** @param {Running | undefined} running */
 const rayOf = (running) => (typeof running === "string" ? running : running?.headers.get("cf-ray"));
+
+findRaysWith(() => {
+  try {
+    const ray = rayOf(context.getStore());
+    // A caller on a service binding may have put anything in that header.
+    return ray && isRay(ray) ? ray : undefined;
+  } catch {
+    return undefined;
+  }
+});
 
 /** @param {Running} running */
 function markSpan(running) {

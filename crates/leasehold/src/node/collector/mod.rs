@@ -2,6 +2,7 @@
 //! in JSON over HTTP. A collector that is slow or down costs records, and never delays a function.
 
 mod spans;
+mod timings;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -9,14 +10,17 @@ use anyhow::{Context, anyhow};
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use leasehold_bucket::Backoff;
 use leasehold_member::Member;
-use leasehold_model::{Env, Share, Shares, VersionId, version::Version};
+use leasehold_model::{Env, Share, Shares, TenantId, VersionId, version::Version};
 use leasehold_runtime::{Collector, Report};
+use leasehold_timing::Trace;
 use reqwest::{Client, Response, StatusCode, Url, header::RETRY_AFTER, redirect::Policy};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 /// For records that are not sent yet. Each tenant gets a share, past which its records are dropped.
 const WAITING_BYTES: u64 = 32 << 20;
+/// The platform's own records get a share as a tenant's do.
+const PLATFORM: TenantId = TenantId([0; 16]);
 /// Well under the 1 MiB that nginx takes by default.
 const BATCH_BYTES: usize = 512 << 10;
 const GATHERING: Duration = Duration::from_millis(200);
@@ -36,6 +40,12 @@ pub struct Settings {
     #[arg(long, env = "LEASEHOLD_OTLP_HEADER", value_name = "NAME=VALUE", value_delimiter = ',')]
     #[arg(value_parser = header, hide_env_values = true)]
     otlp_header: Vec<(HeaderName, HeaderValue)>,
+    /// Also send the collector this node's traces of a sample of requests, with each phase and the node that it was on
+    // It gains a history of slow requests, where a node keeps a minute's. It is off since a busy node sends about 200 spans
+    // a second, which a collector may charge for or, if it was set up for logs, refuse. Turn it on for one that takes
+    // traces. See journal/timers.md.
+    #[arg(long, env = "LEASEHOLD_OTLP_TIMINGS", requires = "otlp_endpoint")]
+    otlp_timings: bool,
 }
 
 /// What a [`Signal`]'s name follows.
@@ -75,7 +85,8 @@ const TRACES: &Signal = &Signal {
     rejected: "rejectedSpans",
 };
 
-struct Exporter {
+pub struct Exporter {
+    sends_timings: bool,
     member: Member,
     room: Shares,
     logs: mpsc::UnboundedSender<Waiting>,
@@ -89,10 +100,11 @@ struct Waiting {
     _room: Share,
 }
 
-/// The names of a tenant and a function, and its version.
-type Source = (String, String, VersionId);
+/// The names of a tenant and a function, and its version. The platform's own records have none, so that a collector which
+/// passes each tenant its records doesn't pass these on.
+type Source = Option<(String, String, VersionId)>;
 
-pub fn start(settings: &Settings, member: &Member) -> anyhow::Result<Option<Arc<dyn Collector>>> {
+pub fn start(settings: &Settings, member: &Member) -> anyhow::Result<Option<Arc<Exporter>>> {
     let Some(url) = settings.otlp_endpoint.clone() else { return Ok(None) };
     let headers = HeaderMap::from_iter(settings.otlp_header.iter().cloned());
     // After any other redirect the request would be a GET, without its records.
@@ -110,7 +122,13 @@ pub fn start(settings: &Settings, member: &Member) -> anyhow::Result<Option<Arc<
         tokio::spawn(send_forever(client.clone(), url, signal, member.config().name.clone(), waiting));
         records
     });
-    Ok(Some(Arc::new(Exporter { member: member.clone(), room: Shares::new(WAITING_BYTES), logs, spans })))
+    Ok(Some(Arc::new(Exporter {
+        sends_timings: settings.otlp_timings,
+        member: member.clone(),
+        room: Shares::new(WAITING_BYTES),
+        logs,
+        spans,
+    })))
 }
 
 impl Collector for Exporter {
@@ -146,11 +164,23 @@ impl Exporter {
     fn add(&self, queue: &mpsc::UnboundedSender<Waiting>, version: &Version, record: String) {
         let catalog = self.member.catalog();
         let Some(tenant) = catalog.tenant(version.tenant) else { return };
-        match self.room.take(tenant.id, record.len() as u64 + 256) {
-            Some(_room) => {
-                let source = (tenant.name.clone(), version.function_name.clone(), version.id);
-                drop(queue.send(Waiting { source, record, _room }));
-            }
+        self.queue(
+            queue,
+            tenant.id,
+            Some((tenant.name.clone(), version.function_name.clone(), version.id)),
+            record,
+        );
+    }
+
+    pub fn collect_timings(&self, trace: &Trace) {
+        if self.sends_timings {
+            timings::spans(trace).into_iter().for_each(|span| self.queue(&self.spans, PLATFORM, None, span));
+        }
+    }
+
+    fn queue(&self, queue: &mpsc::UnboundedSender<Waiting>, whose: TenantId, source: Source, record: String) {
+        match self.room.take(whose, record.len() as u64 + 256) {
+            Some(_room) => drop(queue.send(Waiting { source, record, _room })),
             None => count("dropped", 1),
         }
     }
@@ -233,13 +263,19 @@ fn request(
 ) -> String {
     let mut by_source = BTreeMap::<&Source, Vec<&str>>::new();
     batch.iter().for_each(|waiting| by_source.entry(&waiting.source).or_default().push(&waiting.record));
-    let sources = by_source.into_iter().map(|((tenant, function, version), records)| {
-        let attributes = attributes([
-            ("service.namespace", text(tenant)),
-            ("service.name", text(function)),
-            ("service.version", text(version.to_string())),
-            ("service.instance.id", text(node)),
-        ]);
+    let sources = by_source.into_iter().map(|(source, records)| {
+        let mut pairs = source.as_ref().map_or(
+            vec![("service.name", text("leasehold"))],
+            |(tenant, function, version)| {
+                vec![
+                    ("service.namespace", text(tenant)),
+                    ("service.name", text(function)),
+                    ("service.version", text(version.to_string())),
+                ]
+            },
+        );
+        pairs.push(("service.instance.id", text(node)));
+        let attributes = attributes(pairs);
         let scope = format!(r#"{{"scope":{{"name":"leasehold"}},"{name}":[{}]}}"#, records.join(","));
         format!(r#"{{"resource":{{"attributes":{attributes}}},"{scopes}":[{scope}]}}"#)
     });

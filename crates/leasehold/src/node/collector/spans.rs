@@ -76,8 +76,13 @@ fn hide_route(span: &mut Value) {
         && let Some(Value::String(path)) = pair.pointer_mut("/value/stringValue")
         && let Some((address, method)) = path.rsplit_once('.').filter(|(address, _)| address.contains(' '))
     {
-        *path = if address.starts_with("packed ") { "fetch" } else { method }.to_owned();
+        *path = if is_packed(address) { "fetch" } else { method }.to_owned();
     }
+}
+
+/// The word comes before the target, which may have a tenant's text.
+fn is_packed(address: &str) -> bool {
+    address.split(' ').take_while(|word| !["true", "false"].contains(word)).any(|word| word == "packed")
 }
 
 fn has_own_host(span: &Value) -> bool {
