@@ -21,6 +21,7 @@ use tower::util::MapResponse;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(200);
+const READY_INTERVAL: Duration = Duration::from_secs(1);
 /// Below any server's, so that no request meets a connection as it closes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -50,6 +51,8 @@ pub struct Upstream {
     /// It is down and takes no connections, so there is no point in trying even if no other node is up.
     refusing: AtomicBool,
     shunned: AtomicBool,
+    /// Its `/ready` has said no.
+    withdrawn: AtomicBool,
     answers: AtomicU64,
 }
 
@@ -79,6 +82,7 @@ impl Balancer {
                 down: false.into(),
                 refusing: false.into(),
                 shunned: false.into(),
+                withdrawn: false.into(),
                 answers: 0.into(),
             })
         };
@@ -95,13 +99,36 @@ impl Balancer {
             .for_each(|node| node.shunned.store(true, Relaxed));
     }
 
+    /// Asks each node's `/ready`, in the order of the nodes, for as long as it is one of them. Silence changes nothing.
+    pub(crate) fn follow_readiness(&self, urls: &[http::Uri]) {
+        for (node, url) in self.nodes().iter().map(Arc::downgrade).zip(urls.iter().cloned()) {
+            let client = self.client.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(READY_INTERVAL.mul_f64(rand::random())).await;
+                while let Some(node) = node.upgrade() {
+                    let ask = async {
+                        let (head, body) = client.get(url.clone()).await.ok()?.into_parts();
+                        body.collect().await.ok().map(|_| head.status)
+                    };
+                    if let Ok(Some(status)) = tokio::time::timeout(HEALTH_TIMEOUT, ask).await {
+                        node.withdrawn.store(!status.is_success(), Relaxed);
+                    }
+                    drop(node);
+                    tokio::time::sleep(READY_INTERVAL).await;
+                }
+            });
+        }
+    }
+
     pub(crate) fn nodes(&self) -> Vec<Arc<Upstream>> {
         self.nodes.read().clone()
     }
 
     pub(crate) fn pick(&self) -> Arc<Upstream> {
         let (nodes, mut rng) = (self.nodes.read(), rand::rng());
-        let usable = |node: &&Arc<Upstream>| !node.down.load(Relaxed) && !node.shunned.load(Relaxed);
+        let usable = |node: &&Arc<Upstream>| {
+            [&node.down, &node.shunned, &node.withdrawn].iter().all(|flag| !flag.load(Relaxed))
+        };
         let any = nodes.choose(&mut rng).expect("a node");
         let chosen = Some(any).filter(usable).or_else(|| nodes.iter().filter(usable).choose(&mut rng));
         let unshunned = || nodes.iter().filter(|node| !node.shunned.load(Relaxed)).choose(&mut rng);
@@ -214,4 +241,28 @@ fn without_ids(error: &str) -> String {
     let words = error.split_whitespace().take(30);
     let masked = words.map(|word| if word.contains(|c: char| c.is_ascii_digit()) { "#" } else { word });
     masked.collect::<Vec<_>>().join(" ").chars().take(200).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, routing::get};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_is_avoided_for_as_long_as_it_says_that_it_is_not_ready() {
+        let is_ready = Arc::new(AtomicBool::new(false));
+        let told = is_ready.clone();
+        let ready =
+            async move || if told.load(Relaxed) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let nodes = [listener.local_addr().unwrap(), "127.0.0.1:1".parse().unwrap()];
+        tokio::spawn(axum::serve(listener, Router::new().route("/ready", get(ready))).into_future());
+        let balancer = Balancer::new(&nodes);
+        balancer.follow_readiness(&[format!("http://{}/ready", nodes[0]).parse().unwrap()]);
+        let is_used = || (0..100).any(|_| balancer.pick().address == nodes[0]);
+        leasehold_testbed::eventually("it is avoided", async || (!is_used()).then_some(())).await;
+        is_ready.store(true, Relaxed);
+        leasehold_testbed::eventually("it is used again", async || is_used().then_some(())).await;
+    }
 }

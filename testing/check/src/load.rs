@@ -31,6 +31,8 @@ pub enum Pace {
 #[derive(Clone)]
 pub struct Options {
     pub nodes: Vec<SocketAddr>,
+    /// Each node's `/ready`, or none. A node that says no there gets requests only if all do.
+    pub readiness: Vec<http::Uri>,
     /// The functions' Hosts, busiest first.
     pub hosts: Vec<String>,
     /// The nth node serves the nth host and no other, as stock workerd processes do.
@@ -57,6 +59,7 @@ impl Options {
         let (timeout, patience) = (Duration::from_secs(2), Duration::from_secs(30));
         Self {
             nodes,
+            readiness: Vec::new(),
             hosts,
             node_for_each_host: false,
             pace,

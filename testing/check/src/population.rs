@@ -58,7 +58,7 @@ impl App {
 pub struct Population {
     /// Spread the work over these API addresses, in place of the file's; each ends in /client/v4
     #[arg(long, value_name = "URL", value_delimiter = ',')]
-    api_urls: Vec<String>,
+    pub api_urls: Vec<String>,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     tenants: u64,
     /// Functions in all, dealt out over the tenants

@@ -99,6 +99,15 @@ impl<W: Workload + clap::Args> Run<W> {
         Ok((nodes, machines.hosts_for(client, hosts)?, machines.share_of(client)))
     }
 
+    /// In the order of [`Self::part`]'s nodes.
+    fn readiness(&self) -> Result<Vec<http::Uri>> {
+        let Some((machines, host)) = self.machines.as_ref().zip(self.host.as_ref()) else {
+            return Ok(Vec::new());
+        };
+        let nodes = machines.in_region(Role::Node, &machines.find(Role::Client, host)?.region);
+        nodes.map(|node| Ok(format!("{}/ready", node.admin_url()).parse()?)).collect()
+    }
+
     pub async fn run(self) -> Result<Summary> {
         let (nodes, hosts, share) = self.part()?;
         let rate_in = |second: u32| {
@@ -115,6 +124,7 @@ impl<W: Workload + clap::Args> Run<W> {
             connections: self.connections,
             auditors: self.auditors.get(),
             audit_limit: self.audit_seconds.map_or(Duration::MAX, Duration::from_secs),
+            readiness: self.readiness()?,
             history: self.history,
             operator: self.cluster.as_deref().map(files::first_value).transpose()?,
             ..Options::new(nodes, hosts, pace)

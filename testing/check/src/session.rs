@@ -79,6 +79,7 @@ impl Session {
         let hosts: Vec<HeaderValue> =
             options.hosts.iter().map(|host| host.parse()).collect::<Result<_, _>>()?;
         let balancer = Arc::new(Balancer::new(&options.nodes));
+        balancer.follow_readiness(&options.readiness);
         let homes =
             hosts.iter().cloned().zip(balancer.nodes()).filter(|_| options.node_for_each_host).collect();
         Ok(Self {

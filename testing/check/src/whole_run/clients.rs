@@ -1,13 +1,18 @@
 //! The clients' part of a whole run: the shops, the on-sale, and an opening beside it.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use futures::future::{OptionFuture, join_all};
-use leasehold_check::fleet::{Machines, Role, watch};
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+use leasehold_check::fleet::{Machine, Machines, Role, watch};
 use leasehold_check::population::{App, Population};
 use leasehold_check::workload::OnSale;
+use tokio::time::timeout;
 
 use super::results::{OPENING, SALE, WATCHED};
 use super::{CLUSTER, MACHINES, Site, sleep_until_unix};
@@ -16,6 +21,9 @@ use crate::run::Run;
 
 /// What `on-sale` gets unless `--load` says otherwise. The audit is bounded, since every machine waits for it.
 const USUAL_FLAGS: &str = "--events 1 --patience-ms 15000 --audit-every 10 --audit-seconds 60";
+/// If no further node is ready for this long, and at most this share of them are left, the run begins.
+const STRAGGLER_PATIENCE: Duration = Duration::from_secs(30);
+const MISSING_PERCENT: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Sale {
@@ -98,17 +106,32 @@ impl Sale {
             .collect()
     }
 
+    /// Among hundreds of machines one may never come up, and the run goes on without it.
     pub async fn set_up(&self, site: &Site<'_>) -> Result<()> {
-        let urls = Vec::from_iter(site.machines.with(Role::Node).map(|node| node.admin_url() + "/ready"));
-        let waits = urls.iter().map(async |url| {
-            // If the set-up is given up, the nodes that it was waiting for are named.
-            let late = Late(Some(url));
-            site.until_ready(url).await;
-            late.came();
-        });
-        join_all(waits).await;
-        eprintln!("{} nodes are ready", urls.len());
-        self.population(&site.machines)?.create(&site.operator).await
+        let mut late = BTreeSet::from_iter(site.machines.with(Role::Node).map(Machine::admin_url));
+        let (nodes, mut population) = (late.len(), self.population(&site.machines)?);
+        let mut waits = FuturesUnordered::from_iter(late.clone().into_iter().map(async |url| {
+            site.until_ready(&format!("{url}/ready")).await;
+            url
+        }));
+        while !late.is_empty() {
+            match timeout(STRAGGLER_PATIENCE, waits.next()).await {
+                Ok(url) => drop(url.map(|url| late.remove(&url))),
+                Err(_) => {
+                    eprintln!(
+                        "{} nodes are not ready, such as {:?}",
+                        late.len(),
+                        Vec::from_iter(late.iter().take(10))
+                    );
+                    if late.len() * 100 <= nodes * MISSING_PERCENT {
+                        break;
+                    }
+                }
+            }
+        }
+        eprintln!("{} of {nodes} nodes are ready", nodes - late.len());
+        population.api_urls.retain(|url| !late.contains(url.trim_end_matches("/client/v4")));
+        population.create(&site.operator).await
     }
 
     /// Does nothing unless this machine is a client. Says whether every answer was right.
@@ -151,19 +174,5 @@ impl Sale {
         summaries.iter().flatten().for_each(|summary| println!("{summary}"));
         watched.transpose()?;
         Ok(summaries.iter().flatten().all(|summary| summary.is_correct()))
-    }
-}
-
-struct Late<'a>(Option<&'a str>);
-
-impl Late<'_> {
-    fn came(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for Late<'_> {
-    fn drop(&mut self) {
-        self.0.inspect(|url| eprintln!("never ready: {url}"));
     }
 }

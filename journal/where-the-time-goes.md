@@ -1,0 +1,125 @@
+# Where the time goes
+
+The main job's tables, oldest first. `leasehold-check table` prints one from a [whole run](../docs/internals/load-testing.md#a-whole-run-on-many-machines), and [timers.md](timers.md) says how it is measured.
+
+## 1. One region of 0.5.0, on 100 machines
+
+**The questions, written before the run.** Which phase takes the typical write's time, and which the slowest 1%'s? When have half, 90% and all of the machines finished each step of an opening and of a failover?
+What fills first past 50,000 requests a second? That last one is unanswered, since the region did not hold 50,000.
+
+Release 0.5.0 (6313473) with throwaway timers (about 1% more CPU), on 100 virtual machines of 4 cores: a third of the full fleet. They ran 600 tenants and 10,000 ticket shops, drawn by Zipf 0.99.
+Two MinIOs held the logs in memory, and there were six clients. A round trip is 2 ms, through tunnels on the machines' own cores. **Their hosts took 14% of the cores on average, and half of some.**
+So these machines were worse than those of earlier runs, and we can't say how much of the difference from those is the build. **Each figure is one run.** 12 million calls were checked, with no wrong answer.
+
+| Requests/s | Write p50, ms | Write p99, ms | Gave up | The median machine's idle cores |
+| --- | --- | --- | --- | --- |
+| 15,000 | 59 | 3,080 | 805 | 2.3 |
+| 25,000 | 60 | 1,278; 570 in seconds 20 to 40 | 6 | 1.7 |
+| 35,000 | 84 | 2,097 | 2,793 | 1.4 |
+| **50,000, the target** | 557 | Over 15,000 | **570,807, or 13%** | 0.7 |
+
+**So at this size the main job's number is zero: no rate kept write p99 within 100 ms.** No run on 100 or more machines ever has.
+
+### A write, at 25,000 a second
+
+The limit is a round trip to the entry and one to the owner, one put as it was measured here, and stock workerd's time for a write on one machine. Cells are means in ms, over those 20 s.
+
+| Phase | The typical write | The slowest 1% | The limit |
+| --- | --- | --- | --- |
+| Client to entry, the door, and retries | 5.5 | 92 | 2 |
+| Offer | 4.4 | 115 | |
+| Forwarding | 4.4 | 100 | 2 |
+| Handler: queued and running | 4.8 | 185 | 1 |
+| Relaying calls, and their network | 2.9 | 90 | |
+| Held by a move | 0 | 22 | |
+| Opening, granting and pacing | 0.6 | 62 | |
+| Objects: queued and running | 7.6 | 132 | 1 |
+| To the scribe and back | 5.3 | 23 | |
+| The scribe's tick | 5.6 | 5 | |
+| The put | 7.0 | 10 | 5 |
+| **The look and the read-back after it** | **11.9** | 15 | |
+| Other waits at the gate | 1.2 | 9 | |
+| **In all** | **61** | **860** | **11** |
+
+Saving takes half of the typical write, and the put is under a quarter of that. The typical read takes 24 ms, of which 8 are the offer and forwarding, and 4 the gate. A write touches three machines, and more if its group is split.
+
+| A node's 4 cores | Mean | Median | 90% | Most |
+| --- | --- | --- | --- | --- |
+| Computing, sending included | 1.76 | 1.71 | 2.03 | 2.52 |
+| Taken by its host | 0.60 | 0.42 | 1.47 | 2.36 |
+| Waiting for its disk | 0 | 0 | 0 | 0.01 |
+| Idle | 1.64 | 1.71 | 2.17 | 2.33 |
+| Threads waiting for a core | 3.3 | 1.8 | 8.6 | 22 |
+
+By process, the node had 0.54 of a core, handlers 0.37, objects 0.36, tunnels 0.21 and others 0.44. We did not identify the others, which have 0.31 with no load.
+That is 5.1 ms of the product's for a request, against 2.2 on one machine, and 94 context switches. Processes' times seem to include some that was stolen.
+
+### Why the last were last
+
+**A few slow machines, which nothing avoids.** 80% of the slowest writes spent most of their time on a machine that was losing over a quarter of its cores. Three machines had half of them.
+Such a machine is under half busy by its own count, while 20 to 40 threads wait for a core.
+
+- **The leader feeds them.** The worst machine lost half of its cores throughout. It shed two of its six groups, and was then *given* 490 shards in ten moves, the hottest function's among them.
+  In the next load, of only 20,000 a second, write p99 was 3.5 s, and that machine had 42% of the slow writes. Another 49% timed out, and left no trace.
+- **Half of the slow writes didn't need that machine.** It owned their objects in 48%, only ran their handler in 32%, was only their entry in 18%, and their scribe in 1%. In three other windows the owner's share was 47 to 82%.
+- **Slowness moves.** We drained the 29 worst. On the other 70, at 200 and 350 requests a second each, write p99 was 329 and 480 ms, and 80% of the slow ones were again on such machines. A machine's loss correlates at 0.7 with its loss 50 s later.
+
+What avoiding them could give, from the traces of those 70. It leaves out the load that the others would then carry.
+
+| Write p50; p99, ms | At 200 a node | At 350 |
+| --- | --- | --- |
+| All | 47; 329 | 62; 480 |
+| Those that met no machine losing over 25% | 40; 218 | 57; 177 |
+| Over 10%, and no move | 36; 218 | 50; 143 |
+| Those, less their offer, tick, look and read-back | 22; 196 | 33; 107 |
+| No machine over 10%, no move, and not the ten hottest functions | 34; 124 | 48; 129 |
+
+So 100 ms needs all of these: avoiding slow machines, a shorter path, and spreading a hot function before its process queues.
+
+### The collapse at 50,000
+
+It began within 10 s of the step, and lasted as long as the load. Nobody was expired. Processes rose from 288 to 438 a node, and 71,867 starts in the whole climb failed with "too many functions are starting".
+A start took 90 ms at p50 and 1,069 at p99. The clients also ran out of connections, which made it worse. The stores and the leader had room. We guess that a slow node's overflow starts the same functions elsewhere, which slows those nodes in turn.
+
+276 objects were reset with "unfinished work" in its moves, though the shop has no `waitUntil`. We did not find out what that work was.
+
+### An opening
+
+One cold function got 10,000 requests a second within 1 s, over 24 seat maps, beside 20,000. Its write p99 was 5.0 s in the first 11 s, and 3.0 s in the next 32. Over 70 s, 1,502 of its requests gave up.
+
+| Step, in seconds from the opening | Machines | Half done | 90% | Last |
+| --- | --- | --- | --- | --- |
+| A process for its handlers | 99 | 1.23 | 2.26 | 3.38 |
+| The leader orders the split | 1 | | | 0.85 |
+| The owner has waited for its heirs | 1 | | | 1.79 |
+| Its 425 objects are at rest; have left | 1 | | | 2.67; 3.18 |
+| Released | 1 | | | 3.24 |
+| Adopted | 47 | 3.41 | 3.52 | 3.63 |
+| First call answered | 46 | 3.57 | 3.88 | 7.73 |
+| The same, in a second split at 5.4 s | 54 | 7.54 | 8.37 | 9.96 |
+
+The limit is about 0.35 s: 0.1 to notice, 0.09 to start a process, and the 0.15 that the storage's part took from release to adoption. **The rest is waiting for the one swamped owner.**
+Seventeen other moves took 1.3 s at the median. One, off a slow machine, held its calls for 10.7 s. With no load, 26 of the 29 drains took 3 to 5 s, and three took 35.
+
+### A failover
+
+The owner of the crowd's busiest objects was killed, 43 s into that sale.
+
+| Step, in seconds from the kill | Machines | Half done | 90% | Last |
+| --- | --- | --- | --- | --- |
+| Expired; sealed | 1 | | | 2.80; 3.16 |
+| Adopted | 7 | 3.26 | 3.87 | 3.87 |
+| First call answered | 7 | 3.41 | 4.67 | 4.67 |
+
+The lease sets the limit, at 2.8 s. The last heir was one of the slowest machines. Clients saw stalls of up to 11.1 s on that node's objects.
+
+### On one machine
+
+The builds took turns on an idle machine of 32 cores, with `cargo xtask bench climb --no-peer --seconds 12 --rate 3300 --peaks 4600`. Both are plain release builds.
+
+| Three nodes of 4 cores | 6313473 | 0.4.0 (2a23c7f) |
+| --- | --- | --- |
+| Peak saved writes/s | 747; 787; 888 | 834; 943; 846 |
+| At 3,300 requests/s: write p99, ms | 55; 37; 47 | 33; 26; 23 |
+| CPU µs a request | 2,406; 2,177; 2,232 | 2,321; 2,228; 2,036 |
+| Longest stall when a node dies, s | 7.0; 5.9; 5.1 | 5.2; 8.0; 6.1 |
