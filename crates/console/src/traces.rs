@@ -12,7 +12,7 @@ use axum::{
 };
 use futures::future::join_all;
 use leasehold_api::{Reply, ok};
-use leasehold_model::Address;
+use leasehold_model::{Address, Tick};
 use leasehold_timing::{Breakdown, Phase, Question, Round, Sampled, Stretch, Trace};
 use serde::Deserialize;
 use serde_json::json;
@@ -28,17 +28,22 @@ const CULPRITS: usize = 8;
 
 /// Oldest first.
 pub type Rounds = VecDeque<Arc<Round>>;
+/// By address, each with when it was last in the map.
+type Names = HashMap<Arc<str>, (Arc<str>, Tick)>;
 
 impl Console {
     pub(crate) async fn trace_forever(self) {
-        let mut due = self.env.now();
+        let (mut due, mut names) = (self.env.now(), Names::new());
         loop {
             due = (due + ROUND).max(self.env.now());
             self.env.sleep_until(due).await;
             let (unix_ms, sample) = (self.env.wall_ms(), leasehold_timing::take_sample());
             let core_wait_micros = self.runtimes.core_delay().micros;
             let mut traces = join_all(sample.iter().map(|sampled| self.trace(sampled))).await;
-            self.name_nodes(&mut traces);
+            self.learn_names(&mut names);
+            for part in traces.iter_mut().flat_map(|trace| &mut trace.parts) {
+                part.node = names.get(&part.node).map_or(&part.node, |(name, _)| name).clone();
+            }
             for trace in &traces {
                 record(trace);
                 (self.export)(trace);
@@ -69,19 +74,13 @@ impl Console {
         trace
     }
 
-    /// One that has left the cluster keeps its address.
-    fn name_nodes(&self, traces: &mut [Trace]) {
-        if traces.is_empty() {
-            return;
+    /// A node that has just left the cluster is the likeliest to be in a slow trace, so its name is kept for a while.
+    fn learn_names(&self, names: &mut Names) {
+        let now = self.env.now();
+        for node in self.member.nodes() {
+            names.entry(node.address.0.clone()).or_insert_with(|| (node.name.as_str().into(), now)).1 = now;
         }
-        let (nodes, own) = (self.member.nodes(), self.member.config());
-        let names = nodes.iter().map(|node| (&*node.address.0, &*node.name));
-        let names: HashMap<_, _> = names.chain([(&*self.member.address().0, &*own.name)]).collect();
-        for part in traces.iter_mut().flat_map(|trace| &mut trace.parts) {
-            if let Some(name) = names.get(&*part.node) {
-                part.node = (*name).into();
-            }
-        }
+        names.retain(|_, (_, seen)| now - *seen < ROUND * KEPT_ROUNDS as u32);
     }
 
     fn rounds_after(&self, unix_ms: u64) -> Vec<Arc<Round>> {

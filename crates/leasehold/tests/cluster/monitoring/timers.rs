@@ -60,12 +60,16 @@ impl Shop {
 
     /// The only write so far, since it is then sure to be picked.
     async fn traced_write(&self) -> Trace {
+        self.traced(|trace| trace.is_write).await
+    }
+
+    async fn traced(&self, is_wanted: fn(&Trace) -> bool) -> Trace {
         let url = format!("http://{}/client/v4/operator/traces", self.entry().admin);
-        eventually("the write is traced", async || {
+        eventually("the request is traced", async || {
             let rounds =
                 api_result(client().get(&url).bearer_auth(self.fleet.operator().api_token)).await.unwrap();
             let rounds: Vec<Round> = serde_json::from_value(rounds).unwrap();
-            rounds.into_iter().flat_map(|round| round.traces).find(|trace| trace.is_write)
+            rounds.into_iter().flat_map(|round| round.traces).find(is_wanted)
         })
         .await
     }
@@ -102,7 +106,7 @@ async fn a_write_of_unchanged_code_is_traced_through_its_nodes_and_only_the_oper
     let began = std::time::Instant::now();
     let reply = shop.app.post(&format!("/?handler={WAIT_MS}&seats={WAIT_MS}"), "").await.ok();
     let (took, trace) = (began.elapsed(), shop.traced_write().await);
-    eprintln!("{trace:#?}");
+    eprintln!("{trace:?}");
     assert_eq!((&*trace.tenant, &*trace.function, trace.outcome), ("dev", "shop", Outcome::Ok));
     assert_eq!(reply.header("cf-ray"), Some(&*trace.ray));
     assert!(u128::from(trace.micros()) <= took.as_micros());
@@ -166,12 +170,16 @@ async fn a_request_that_its_client_gave_up_shows_what_it_was_waiting_for() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_time_on_a_node_that_is_paused_is_put_down_to_it() {
     let shop = Shop::open(Launch::default()).await;
+    // By then the entry has learnt the owner's name.
+    shop.traced(|_| true).await;
     shop.fleet.nodes[shop.owner].pause();
     let trace = shop.abandon("/", tokio::time::sleep(Duration::from_secs(1))).await;
     let longest = trace.parts.iter().max_by_key(|part| part.micros).unwrap();
-    assert_eq!(longest.phase, Phase::Unseen, "{trace:#?}");
-    // Once it has left the cluster it is known by its address, which is its relay's.
-    assert_ne!(*longest.node, format!("node{}", 1 - shop.owner));
+    assert_eq!(
+        (longest.phase, &*longest.node),
+        (Phase::Unseen, &*format!("node{}", shop.owner)),
+        "{trace:#?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

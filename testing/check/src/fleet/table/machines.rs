@@ -74,8 +74,8 @@ impl Window<'_> {
             _ if is_struck => "a fault",
             Phase::Unseen => "it didn't tell",
             _ if stolen >= STOLEN_SHARE => "a slower machine",
+            Phase::Held => "waiting for a move or a failover",
             _ if busy >= BUSY_SHARE || busy >= BUSIER * median_busy => "more work",
-            Phase::Held | Phase::Choosing | Phase::Credit => "waiting for others",
             Phase::Batching | Phase::Put | Phase::Gate => "waiting for the store",
             _ => "one process, or none of these",
         }
