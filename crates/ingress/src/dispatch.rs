@@ -8,7 +8,8 @@ use leasehold_assets::Routed;
 use leasehold_timing::{Caller, Phase};
 
 use crate::{
-    Ingress, admission::Lane, client::ray_of, listener::Place, refusal::Refusal, resolve::Target, routing::Rate,
+    Ingress, admission::Lane, client::ray_of, listener::Place, refusal::Refusal, resolve::Target,
+    routing::Rate,
 };
 
 impl Ingress {

@@ -181,7 +181,7 @@ impl Search<'_> {
         if self.routing.is_down(node) {
             return Outcome::Passed;
         }
-        leasehold_timing::enter(Phase::Choosing);
+        leasehold_timing::wait_on(Phase::Choosing, &node.address);
         // Waiting for silence also has the node pinged, so that later requests know not to ask it.
         tokio::select! {
             biased;
