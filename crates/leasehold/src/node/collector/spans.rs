@@ -39,6 +39,10 @@ pub fn read(export: &[u8]) -> serde_json::Result<Vec<String>> {
     let scopes =
         export.resource_spans.into_iter().filter(is_function).flat_map(|resource| resource.scope_spans);
     let mut spans = Vec::from_iter(scopes.flat_map(|scope| scope.spans));
+    // The glue is shown a batch of its own before a process's first, in the same trace.
+    spans.retain(|span| {
+        !(is_of_an_order(span) && attribute(span, "cloudflare.handler_type") == Some("queue"))
+    });
     let own: HashSet<_> =
         spans.iter().filter(|it| is_of_an_order(it)).map(|it| it["traceId"].clone()).collect();
     spans.retain(|span| !has_own_host(span) && !own.contains(&span["traceId"]));
