@@ -24,3 +24,34 @@ It has restores to a past moment, R2's S3 API, stored logs, usage and quotas, sc
 | Calls are paced for each process | Taken into [the new hand-over](awaited-calls.md) |
 | A process that has been out of touch waits for an objection | [Taken](bugs/first-to-meet-a-copy.md), and [mended for a very slow store](bugs/no-leader-on-a-very-slow-store.md) |
 | Shards leave ahead of their group | Not taken. It is what cut those chains. A group now leaves only once all its objects rest. `a_drain_cuts_no_chain_through_objects_that_only_pass_calls_on` has the same chains |
+
+## Its features
+
+They came over after 0.5.0 (6313473), by `git cherry-pick -n 7a90ffb`. A merge does nothing, since the commit is already an ancestor. 133 files conflicted.
+One person resolved them all, and then cut the result by files into a commit for each feature. The files that several share are in the last, so the tree builds only from there.
+Making each commit build would have meant splitting about 120 shared files by hunk, and a build of several minutes for each.
+
+| Part | Outcome |
+| --- | --- |
+| Tokens and audit, certificates, R2's S3 API, Secrets Store, previews, networks, `tenant move`, Loader, dispatch, logs, usage, rotation, the image | Taken. Each gate on format 3 became one on format 5, and so did each record's own number |
+| [Two gains in CPU](fewer-wake-ups.md) | Taken |
+| History, with its simulation and the audit's shops | Left until shards leave in the new way, since it hooks commits, folds and settling. Its `Contents` has the magic `LHD`, which `Assigned` has taken since |
+| A node that loses its cores, merging split groups for memory, and a hot shard's own heir | Left. They are more rules on CPU use, which the signal of delay is to replace. `git show 7a90ffb:journal/squeezed-nodes.md` and `merging-for-memory.md` have their figures |
+| The hand-over in parts, and sockets that return during one | Left, as above |
+| Fuzz targets for Hyperdrive's log-in, the mail listener, Workflows' queries, anchors and lists of sockets; a benchmark of moving sockets | Left. The code under them has been rewritten since |
+
+**Taking "ours" in every conflict of a file is not enough.** Git had already merged the other hunks of the same rejected change, in 40 files or so that showed no conflict. So whole folders were put back
+(`storage`, `objects`, `bucket/identity`, `placement`, the simulation), and the few lines that the features need there were added again by hand.
+
+What merged silently and would have been wrong, besides the three that the review had foreseen:
+
+- A backup's record took its format from its tokens in one tree, and from the cluster in the other. It needs the higher.
+- Rotating the secret was allowed once a process of 0.3.0 could no longer start. It must wait until one of 0.5.0 can't.
+- A queue's verdicts are printed lines, and stored logs put a mark before every line. A tail must take the mark off before it can leave them out.
+- `/operator/outages` was new, and so closed to read-only operators, whose console needs it. Routes are closed by default, which is the safe way to be wrong.
+
+### The review's weaknesses
+
+| Weakness | Outcome |
+| --- | --- |
+| The audit record added two puts of the control bucket to each API write, and made `wrangler kv key put` fail while that was down | Writes of data are left out, as a binding's are. For D1 that is any SQL without `CREATE`, `ALTER` or `DROP` as a word. So `DELETE FROM seats` leaves no entry, which is the price: programs use that route for every query |

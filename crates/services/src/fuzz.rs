@@ -8,7 +8,7 @@ pub use crate::{
     hyperdrive::{fuzz_mysql as mysql, fuzz_postgres as postgres},
     kv::fuzz as kv,
     queue::fuzz as queue,
-    r2::{fuzz as r2, fuzz_s3 as s3},
+    r2::{fuzz as r2, fuzz_chunks as s3_chunks, fuzz_s3 as s3},
     workflow::fuzz as retention,
 };
 

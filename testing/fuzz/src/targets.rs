@@ -119,6 +119,9 @@ pub fn targets() -> Vec<Target> {
     let postgres = b"\0\0\0\x10\0\x03\0\0user\0u\0\0||P\0\0\0\x09a\0\0\0\0S\0\0\0\x04B\0\0\0\x07\0a\0D\0\0\0\x07Sa\0\
         C\0\0\0\x07Sa\0S\0\0\0\x04|1\0\0\0\x04Z\0\0\0\x05I3\0\0\0\x041\0\0\0\x043\0\0\0\x04Z\0\0\0\x05T|Q\0\0\0\x05\0|\
         G\0\0\0\x07\0\0\0|c\0\0\0\x04X\0\0\0\x04";
+    let trailed =
+        b"\x062\r\nab\r\n1\r\nc\r\n0\r\nx-amz-checksum-crc32:NSRBwg==\r\nx-amz-trailer-signature:00\r\n\r\n";
+    let signed = format!("\x083;chunk-signature={0}\r\nabc\r\n0;chunk-signature={0}\r\n\r\n", "0".repeat(64));
     vec![
         target("ai", leasehold_services::fuzz::ai, &[question, answer]),
         target("api-history", leasehold_api::fuzz::history, &[&body("api/golden/history")]),
@@ -155,6 +158,7 @@ pub fn targets() -> Vec<Target> {
         target("queue-batch", leasehold_services::fuzz::queue, &[batch]),
         target("r2-request", leasehold_services::fuzz::r2, &[r2_get, r2_put]),
         Target { name: "r2-s3", run: leasehold_services::fuzz::s3, seeds: s3_requests() },
+        target("r2-s3-chunks", leasehold_services::fuzz::s3_chunks, &[trailed, signed.as_bytes()]),
         target("routes", crate::catalog::routes, &[b"*a.b/c*\n*.a.b/cd*\nc.a.b/%63\nc.a.b/cde\na.b/"]),
         Target { name: "storage-formats", run: leasehold_storage::fuzz::formats, seeds: stored.into() },
         target(

@@ -1,7 +1,7 @@
 //! The one place where a request to the admin port is authenticated, held to its token's terms, and recorded.
 //!
 //! It wraps the finished router, so a new route is behind it without asking. Such a route is closed to a limited
-//! token until [`rules`] lists it, and is recorded unless it is a `GET` or is listed as a read.
+//! token until [`rules`] lists it, and is recorded unless it is a `GET` or is listed as a read or a write of data.
 
 pub mod function;
 mod rules;
@@ -113,6 +113,7 @@ async fn admit(State(api): State<Api>, request: Request, next: Next) -> Result<R
     let asked = Asked::read(&mut parts).await;
     let class = rules::class(&asked.method, &asked.route);
     let verdict = limits.as_ref().map_or(Ok(()), |limits| asked.check(class, limits));
+    let is_data = verdict.is_ok() && class.is_some_and(Class::is_data);
     let answer = LIMITS.scope(limits, async {
         match verdict {
             Ok(()) => next.run(Request::from_parts(parts, body)).await,
@@ -121,7 +122,7 @@ async fn admit(State(api): State<Api>, request: Request, next: Next) -> Result<R
     });
     let tenant = asked.concerns(caller, &catalog);
     let act = Act { tenant, caller, token, method: &asked.method, path: &asked.path };
-    if asked.method.is_safe() || class.is_some_and(Class::changes_nothing) {
+    if is_data || asked.method.is_safe() || class.is_some_and(Class::changes_nothing) {
         // Under a grant, a look for a queue or a bucket creates it.
         api.record_any_change(act, answer.map(Ok)).await
     } else {

@@ -13,6 +13,8 @@ pub enum Class {
     /// Shows what there is, but no code or data. Wrangler needs these to deploy one function.
     Names,
     Read,
+    /// Writes data, as a binding does.
+    Data,
     /// May change data, so its handler must hold a read-only token to reading.
     Query,
     /// Changes the function that the path names.
@@ -133,6 +135,18 @@ const READ: &str = "
     POST /operator/data/lineage
 ";
 
+const DATA: &str = "
+    PUT ~/storage/kv/namespaces/{resource}/values/**
+    DELETE ~/storage/kv/namespaces/{resource}/values/**
+    PUT ~/storage/kv/namespaces/{resource}/bulk
+    PUT ~/r2/buckets/{resource}/objects/**
+    DELETE ~/r2/buckets/{resource}/objects/**
+    POST ~/queues/{resource}/messages
+    POST ~/queues/{resource}/messages/batch
+    POST ~/workflows/{resource}/instances
+    POST ~/workflows/{resource}/instances/batch
+";
+
 const QUERY: &str = "
     POST ~/d1/database/{resource}/query
     POST ~/d1/database/{resource}/raw
@@ -168,7 +182,9 @@ const ATTACH: &str = "
 static RULES: LazyLock<HashMap<&str, Vec<(String, Class)>>> = LazyLock::new(|| {
     use Class::*;
     let mut rules = HashMap::<_, Vec<_>>::new();
-    for (list, class) in [(NAMES, Names), (READ, Read), (QUERY, Query), (DEPLOY, Deploy), (ATTACH, Attach)] {
+    let lists =
+        [(NAMES, Names), (READ, Read), (DATA, Data), (QUERY, Query), (DEPLOY, Deploy), (ATTACH, Attach)];
+    for (list, class) in lists {
         for (method, route) in list.lines().filter_map(|line| line.trim().split_once(' ')) {
             let route =
                 route.replace('@', "~/workers/scripts/{function}").replace('~', "/accounts/{account}");
@@ -205,6 +221,11 @@ pub fn class(method: &Method, route: &str) -> Option<Class> {
 impl Class {
     pub fn changes_nothing(self) -> bool {
         matches!(self, Self::Names | Self::Read)
+    }
+
+    /// A record would add two puts to each of these, and tie them to the control bucket.
+    pub fn is_data(self) -> bool {
+        matches!(self, Self::Data | Self::Query)
     }
 
     /// `named` is the function in the path.

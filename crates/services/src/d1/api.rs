@@ -75,8 +75,7 @@ impl D1 {
                 let body = body.read_all(MESSAGE_BYTES).await?;
                 let Queries { batch } = serde_json::from_slice(&body).map_err(Error::bad)?;
                 let body = batch.map_or(body, |batch| batch.get().to_owned().into());
-                note_statements(&body)?;
-                save_entry().await?;
+                record_change_of_schema(&body).await?;
                 let script = if call.is_read_only() { "/selects" } else { "/script" };
                 let format = if path == "raw" { "?resultsFormat=ROWS_AND_COLUMNS" } else { "" };
                 match self.call(database, Call::Query { path: format!("{script}{format}"), body }).await? {
@@ -185,15 +184,22 @@ impl D1 {
     }
 }
 
-/// For the audit record. `body` is one query or a list of them. What can't be read here is not run.
-fn note_statements(body: &[u8]) -> Result<()> {
+/// Puts a request in the audit record if it may change the schema. `body` is one query or a list of them.
+/// What can't be read here is not run.
+async fn record_change_of_schema(body: &[u8]) -> Result<()> {
     #[derive(Deserialize)]
     struct Query {
         sql: String,
     }
     let is_list = body.trim_ascii_start().starts_with(b"[");
     let queries = if is_list { from_javascript(body) } else { from_javascript(body).map(|one| vec![one]) };
-    queries.map_err(Error::bad)?.iter().for_each(|query: &Query| note_sql(&query.sql));
+    let queries: Vec<Query> = queries.map_err(Error::bad)?;
+    let mut words =
+        queries.iter().flat_map(|it| it.sql.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
+    if words.any(|word| ["create", "alter", "drop"].iter().any(|it| it.eq_ignore_ascii_case(word))) {
+        queries.iter().for_each(|query| note_sql(&query.sql));
+        save_entry().await?;
+    }
     Ok(())
 }
 

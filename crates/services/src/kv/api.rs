@@ -90,8 +90,6 @@ impl Kv {
             }
             (&Method::PUT, "bulk", "") => {
                 let (pairs, done) = bulk(&body.read_all(BULK_BYTES).await?)?;
-                pairs.iter().for_each(|pair: &Pair| note(&pair.key));
-                save_entry().await?;
                 self.put_many(table, pairs).await.map(|()| done)
             }
             (&Method::DELETE, "bulk", "") | (&Method::POST, "bulk", "delete") => {

@@ -37,7 +37,10 @@ use leasehold_model::Shares;
 use leasehold_native::Call;
 use serde::Deserialize;
 
-pub use self::{binding::fuzz, s3::fuzz as fuzz_s3};
+pub use self::{
+    binding::fuzz,
+    s3::{fuzz as fuzz_s3, fuzz_chunks},
+};
 pub(crate) use self::{digest::Digests, duties::Duties, outbox::Batch};
 use self::{
     digest::Expected,

@@ -30,18 +30,18 @@ async fn each_change_is_recorded_with_its_token_and_without_its_values() {
         json!({ "sql": "CREATE TABLE a AS SELECT 'hush'; DROP TABLE a" }),
     )
     .await;
+    result(ana, "POST /d1/database/db/query", json!({ "sql": "SELECT 1 AS created_at" })).await;
     send(reader, "DELETE /d1/database/db", Value::Null).await;
 
     // A tenant reads its own with Wrangler's variables.
     let mut own = tokio::process::Command::new(tools::leasehold());
-    own.args(["audit", "--json", "--limit=6", "--since=1h"]).env_remove("LEASEHOLD_CLUSTER").envs([
+    own.args(["audit", "--json", "--limit=5", "--since=1h"]).env_remove("LEASEHOLD_CLUSTER").envs([
         ("CLOUDFLARE_API_BASE_URL", &reader.api_url),
         ("CLOUDFLARE_API_TOKEN", &reader.api_token),
         ("CLOUDFLARE_ACCOUNT_ID", &reader.account_id),
     ]);
     let expected = [
         "ana 200 POST /storage/kv/namespaces [created the KV namespace kv]",
-        "ana 200 PUT /storage/kv/namespaces/kv/values/seat []",
         "ana 200 POST /storage/kv/namespaces/kv/bulk/delete [seat,row]",
         "ana 200 POST /d1/database [created the D1 database db]",
         "ana 200 POST /d1/database/db/query [CREATE TABLE a AS SELECT ?; DROP TABLE a]",
@@ -50,7 +50,7 @@ async fn each_change_is_recorded_with_its_token_and_without_its_values() {
     let printed = own.output().await.unwrap();
     assert_eq!(lines(&String::from_utf8(printed.stdout).unwrap()), expected);
     assert!(!result(reader, "GET /audit?tenant=other", Value::Null).await.to_string().contains("private"));
-    assert_eq!(lines(&succeed(&cluster, &["audit", "--json", "--search=drop table"]).await), [expected[4]]);
+    assert_eq!(lines(&succeed(&cluster, &["audit", "--json", "--search=drop table"]).await), [expected[3]]);
     assert_eq!(succeed(&cluster, &["audit", "--until=1h"]).await.lines().count(), 1);
     fails(cluster.run(&["audit", "--since=1h", "--until=2h"]).await, "ends before it starts");
     fails(cluster.run(&["audit", "--tenant=nobody"]).await, "there is no tenant");
@@ -92,7 +92,7 @@ async fn an_entry_tells_what_happened_however_it_was_asked_for() {
 
     // The statement is in the record while it runs, so neither its client nor its node need last.
     let endless = query(
-        r#"{ "sql": "WITH a AS (SELECT 1 UNION ALL SELECT * FROM a) SELECT count(*) AS endless FROM a" }"#,
+        r#"{ "sql": "CREATE TABLE endless AS WITH a AS (SELECT 1 UNION ALL SELECT * FROM a) SELECT count(*) FROM a" }"#,
     );
     tokio::select! {
         reply = Reply::to(endless) => panic!("it ended before it was recorded: {}", reply.text()),
@@ -106,13 +106,16 @@ async fn an_entry_tells_what_happened_however_it_was_asked_for() {
 async fn no_change_is_missing_after_its_node_is_killed() {
     let fleet = Fleet::start(1, 2).await;
     let account = &fleet.account().await;
-    result(account, "POST /storage/kv/namespaces", json!({ "title": "kv" })).await;
+    result(account, "POST /d1/database", json!({ "name": "db" })).await;
+    let query = |account: &Account, sql: String| {
+        api_result(
+            account.request(&client(), Method::POST, "/d1/database/db/query").json(&json!({ "sql": sql })),
+        )
+    };
     let confirmed = std::sync::Mutex::new(Vec::new());
     let write = async |writer: usize| {
-        for key in (0..).map(|number| format!("{writer}-{number}")) {
-            let put =
-                account.request(&client(), Method::PUT, &format!("/storage/kv/namespaces/kv/values/{key}"));
-            if api_result(put.body("1")).await.is_err() {
+        for key in (0..).map(|number| format!("t{writer}_{number}")) {
+            if query(account, format!("CREATE TABLE {key} (a)")).await.is_err() {
                 break;
             }
             let mut confirmed = confirmed.lock().unwrap();
@@ -129,14 +132,17 @@ async fn no_change_is_missing_after_its_node_is_killed() {
 
     let account =
         &Account { api_url: format!("http://{}/client/v4", fleet.nodes[0].admin), ..account.clone() };
-    let list = || account.request(&client(), Method::GET, "/storage/kv/namespaces/kv/keys");
-    let keys = eventually("the keys are listed", async || api_result(list()).await.ok()).await;
+    let list = || query(account, "SELECT name FROM sqlite_master WHERE name GLOB 't*'".into());
+    let tables = eventually("the tables are listed", async || list().await.ok()).await;
     let record = result(account, "GET /audit?limit=10000", Value::Null).await;
     let is_recorded = |key: &str| {
-        let mut paths = record["entries"].as_array().unwrap().iter().map(|it| it["path"].as_str().unwrap());
-        paths.any(|path| path.ends_with(&format!("/values/{key}")))
+        record["entries"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["notes"][0] == format!("CREATE TABLE {key} (a)"))
     };
-    let stored = keys.as_array().unwrap().iter().map(|key| key["name"].as_str().unwrap());
+    let stored = tables[0]["results"].as_array().unwrap().iter().map(|key| key["name"].as_str().unwrap());
     for key in stored.chain(confirmed.iter().map(String::as_str)) {
         assert!(is_recorded(key), "{key} was written, and is not in the record");
     }

@@ -38,7 +38,7 @@ use s3s::{
 
 pub(super) use self::body::BUFFERED_BYTES;
 use self::document::Document;
-pub use self::fuzz::fuzz;
+pub use self::fuzz::{fuzz, fuzz_chunks};
 use super::{R2, service::BUCKETS, web::system_time};
 use crate::{
     service::{Resource, Site},
