@@ -32,6 +32,8 @@ pub(super) enum Refusal {
     InstanceFull,
     #[error("Storage limit exceeded: delete some of the workflow's instances, or keep them for less time")]
     Full,
+    #[error("{}", leasehold_model::catalog::Tenant::OVER_QUOTA)]
+    OverQuota,
 }
 
 type Outcome<T> = std::result::Result<T, Refusal>;
@@ -66,6 +68,9 @@ impl Call for Create {
     }
 
     fn run(self, _: &mut Partition, turn: &Turn) -> Result<Self::Reply> {
+        if crate::capacity::is_over_quota(turn) {
+            return Ok(Err(Refusal::OverQuota));
+        }
         if crate::capacity::is_full(turn)? {
             return Ok(Err(Refusal::Full));
         }
@@ -199,6 +204,9 @@ impl Instance<'_> {
         }
         if !self.has_room_for(payload.len()) {
             return Ok(Err(Refusal::InstanceFull));
+        }
+        if crate::capacity::is_over_quota(self.turn) {
+            return Ok(Err(Refusal::OverQuota));
         }
         if crate::capacity::is_full(self.turn)? {
             return Ok(Err(Refusal::Full));

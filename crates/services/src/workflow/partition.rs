@@ -151,7 +151,7 @@ fn follow_schedules(turn: &Turn, settings: &WorkflowSettings) -> Result<Option<u
             let Some(scheduled_time) = next_ms.filter(|ms| *ms <= turn.now_ms) else { continue };
             let trigger = Trigger::Cron(Occurrence { cron: cron.clone(), scheduled_time });
             let id = format!("{}-{scheduled_time}", Vec::from_iter(cron.split_whitespace()).join(" "));
-            if !crate::capacity::is_full(turn)? {
+            if !crate::capacity::is_over_quota(turn) && !crate::capacity::is_full(turn)? {
                 Instance::create(
                     turn,
                     Record { id, trigger, retention: settings.retention, ..Record::default() },
