@@ -8,6 +8,8 @@ const { Array, ArrayBuffer, Error, JSON, Map, Math, Object, Promise, Reflect } =
 const [{ isArray }, { setPrototypeOf }, { apply }, { includes, endsWith }] = [Array, Object, Reflect, ""];
 
 const FIELDS = ["compatibilityDate", "compatibilityFlags", "allowExperimental", "limits", "mainModule", "modules", "env", "globalOutbound", "tails", "streamingTails"];
+/** See workerd/glue/calls/entrypoints.js. */
+const NATIVE = Symbol.for("leasehold.export");
 const UNLOAD = "__leasehold_unload";
 /** What the named Workers of one process may weigh together. */
 const KEPT_BYTES = 128 << 20;
@@ -32,6 +34,9 @@ function checked(given) {
   /** @type {any} */
   const code = { __proto__: null };
   for (let i = 0; i < FIELDS.length; i++) code[FIELDS[i]] = given[FIELDS[i]];
+  for (const field of ["tails", "streamingTails"]) {
+    if (isArray(code[field])) code[field] = code[field].map((/** @type {any} */ tail) => tail?.[NATIVE] ?? tail);
+  }
   if (code.mainModule !== undefined && apply(endsWith, (code.mainModule = `${code.mainModule}`), [".py"])) throw noPython();
   const flags = code.compatibilityFlags;
   if (flags === undefined) return code;

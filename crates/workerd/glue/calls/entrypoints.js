@@ -7,6 +7,9 @@ import { facade, readThrough } from "leasehold:facades";
 import { apply, defineProperty, getOwnPropertyDescriptor, sealed, setPrototypeOf } from "leasehold:primordials";
 import { proxyStub, toJsonOf } from "leasehold:stubs";
 
+/** By this the Worker Loader gets a stub's export itself, for tails' events, which no proxy can pass on. */
+const NATIVE = Symbol.for("leasehold.export");
+
 /** What workerd put in `ctx.exports`, by target. */
 const natives = sealed(/** @type {Map<string, Function>} */ (new Map()));
 
@@ -29,7 +32,7 @@ function naming(target, native) {
   natives.set(target, native);
   const read = readerOf(native);
   return new Proxy(native, {
-    get: (_, key) => read(key),
+    get: (_, key) => (key === NATIVE ? native : read(key)),
     apply(_, receiver, args) {
       const stub = apply(native, receiver, args);
       const options = { props: args[0]?.props ?? {}, version: args[0]?.version };
@@ -54,7 +57,7 @@ function readerOf(stub) {
 /** @param {any} stub */
 function prototypeFor(stub) {
   const read = readerOf(stub);
-  const prototype = { __proto__: facade(stub, (key) => (key === "toJSON" ? toJsonOf(() => stub.toJSON) : read(key))) };
+  const prototype = { __proto__: facade(stub, (key) => (key === NATIVE ? stub : key === "toJSON" ? toJsonOf(() => stub.toJSON) : read(key))) };
   // `for in` stops at a Proxy.
   for (const key in stub) defineProperty(prototype, key, { value: read(key), writable: true, enumerable: true, configurable: true });
   return prototype;
