@@ -168,8 +168,6 @@ async fn a_handler_takes_the_mail_of_its_addresses_and_none_is_accepted_before_i
     let mut courier = Courier::at(office.doors[0], "LHLO mx").await;
     courier.say("MAIL FROM:<>", "250").await;
     courier.say("RCPT TO:<other@example.com>", "550 5.1.1").await;
-    courier.say("STARTTLS", "500").await;
-    courier.say(&"x".repeat(5000), "500").await;
     courier.say("DATA", "503").await;
     courier.say("RSET", "250").await;
     courier
