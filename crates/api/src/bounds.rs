@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::{
-    Api,
+    Api, access,
     auth::Call,
     change::{PATIENCE, busy},
     envelope::Result,
@@ -56,7 +56,8 @@ impl Threads {
 }
 
 pub async fn aside(State(Threads(queue)): State<Threads>, request: Request, next: Next) -> Response {
-    let (task, answer) = async_task::spawn(next.run(request), move |task| _ = queue.send(task));
+    let (task, answer) =
+        async_task::spawn(access::carried(next.run(request)), move |task| _ = queue.send(task));
     task.schedule();
     answer.await
 }

@@ -22,7 +22,7 @@ use leasehold_model::{
 use self::rules::Class;
 use crate::{
     Api,
-    audit::Act,
+    audit::{self, Act},
     auth::{Caller, Identity, bearer},
     envelope::{ApiError, Result, ensure},
     tenants,
@@ -36,6 +36,11 @@ tokio::task_local! {
 /// Those of the current request's token, if it is read-only or for one function.
 pub fn limits() -> Option<Terms> {
     LIMITS.try_with(Clone::clone).ok().flatten()
+}
+
+/// Lets another task do the current request's `work`. Without this it would have no limits, and leave no notes.
+pub(crate) fn carried<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    LIMITS.scope(limits(), audit::carried(work))
 }
 
 impl Api {

@@ -14,6 +14,7 @@ use leasehold_model::{Format, TenantId, catalog::Token};
 use serde::{Deserialize, Serialize};
 
 use self::open::OpenEntry;
+pub(crate) use self::open::carried;
 pub use self::{
     notes::{note_edits, note_sql},
     open::{Failed, note, save_entry},

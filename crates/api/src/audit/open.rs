@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::response::Response;
+use futures::future::Either;
 use http::StatusCode;
 use leasehold_model::TenantId;
 use parking_lot::Mutex;
@@ -28,6 +29,14 @@ pub(super) struct OpenEntry {
     notes: Mutex<Notes>,
     /// `None` until the request first may change something, and again once it has ended.
     line: Mutex<Option<Line>>,
+}
+
+/// Gives `work` the current request's entry, on whichever task it runs.
+pub(crate) fn carried<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    match OPEN.try_with(Arc::clone) {
+        Ok(open) => Either::Left(OPEN.scope(open, work)),
+        Err(_) => Either::Right(work),
+    }
 }
 
 /// Adds to the current request's entry, if it has one.

@@ -48,7 +48,9 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::NotFound => Self::new(StatusCode::NOT_FOUND, refusal).code(10400),
-            Refusal::Full | Refusal::OverQuota | Refusal::InstanceFull => Self::new(StatusCode::INSUFFICIENT_STORAGE, refusal),
+            Refusal::Full | Refusal::OverQuota | Refusal::InstanceFull => {
+                Self::new(StatusCode::INSUFFICIENT_STORAGE, refusal)
+            }
             Refusal::NotPaused(_) | Refusal::Ended | Refusal::NoSuchStep(_) => Self::bad(refusal),
         }
     }
