@@ -106,8 +106,9 @@ impl Routing {
         for (place, (site, favour)) in stops.into_iter().enumerate() {
             let favour = favour.or(at_most);
             let node = match &site {
-                Site::Here if favour.is_none_or(|it| self.would_do(it, target, false)) => {
-                    return Ok(Some(site));
+                Site::Here if favour.is_none() => return Ok(Some(site)),
+                Site::Here if favour.is_some_and(|it| self.would_do(it, target, false)) => {
+                    return Ok(Some(diverted(site, "less_delayed")));
                 }
                 Site::At(node) if favour.is_none() || self.does_favours(&site) => node,
                 _ => continue,
