@@ -38,6 +38,8 @@ use crate::{
 /// A call that is still open this long after its answer began is a stream or a WebSocket. It no
 /// longer counts as in flight, and a move doesn't wait for it.
 const LINGER: Duration = Duration::from_millis(500);
+/// A stream or a stub that came with an RPC's result is taken to be in use until it has sent nothing for this long.
+const SILENCE: Duration = Duration::from_secs(2);
 
 /// Serves the calls of one peer.
 pub async fn serve(node: Arc<CallsNode>, stream: impl AsyncRead + AsyncWrite) {
@@ -104,6 +106,7 @@ pub struct StartedCall {
     shard: ShardId,
     /// Until it responds, the calls that its object makes are timed as part of it.
     running: Running,
+    is_upgrade: bool,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -182,6 +185,7 @@ async fn try_to_start(
         visit,
         caller: call.caller.clone(),
         is_nested: call.nested,
+        is_upgrade: first.upgrade().is_some(),
     }))
 }
 
@@ -203,8 +207,9 @@ impl StartedCall {
         let callee = self.caller.as_ref().map(|_| self.visit.agent().clone());
         let await_callee = |due| callee.as_ref().map(|callee| callee.await_until(due));
         let (cut, visit, responding) = (self.visit.cut(), Mutex::new(self.visit), Notify::new());
-        let has_sent = AtomicBool::new(false);
         let mut running = Some(self.running);
+        let (has_sent, is_lingering, streaming) =
+            (AtomicBool::new(false), AtomicBool::new(false), Notify::new());
         let note = |progress| {
             has_sent.store(true, Relaxed);
             if progress >= Progress::Responding {
@@ -213,13 +218,26 @@ impl StartedCall {
             }
             if progress == Progress::Answered {
                 visit.lock().idle();
+            } else if is_lingering.load(Relaxed) {
+                streaming.notify_one();
             }
         };
         let linger = async {
             responding.notified().await;
             let become_socket = async {
-                tokio::time::sleep(LINGER).await;
+                tokio::time::sleep(LINGER / 2).await;
+                // What follows an answer at once is only its end.
+                is_lingering.store(!self.is_upgrade, Relaxed);
+                tokio::time::sleep(LINGER / 2).await;
+                if self.is_upgrade {
+                    visit.lock().idle();
+                }
                 visit.lock().linger();
+                loop {
+                    streaming.notified().await;
+                    let _open = visit.lock().keep_open();
+                    while tokio::time::timeout(SILENCE, streaming.notified()).await.is_ok() {}
+                }
             };
             let is_used = || {
                 let is_awaited = self.caller.as_ref().is_some_and(|caller| caller.due().is_some());
@@ -231,8 +249,7 @@ impl StartedCall {
                     visit.lock().end_promise();
                 }
             };
-            tokio::join!(become_socket, end_promise);
-            std::future::pending().await
+            tokio::join!(become_socket, end_promise).0
         };
         tokio::select! {
             biased;

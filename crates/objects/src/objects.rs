@@ -205,7 +205,7 @@ impl Objects {
                 let class = grant.key.namespace;
                 grant.reachable_version().is_some_and(|version| {
                     catalog.namespace(class).is_none_or(|class| class.tenant == tenant)
-                        && Target::version_of(&catalog, class) != Some(version)
+                        && Target::version_of(&catalog, &grant.key) != Some(version)
                 })
             });
             if grants.is_empty() {
@@ -264,7 +264,7 @@ impl ObjectsNode {
         name: Option<&str>,
         knock: Knock<'_>,
     ) -> Result<Visit, Refusal> {
-        let version = || Target::version_of(&self.member.catalog(), key.namespace);
+        let version = || Target::version_of(&self.member.catalog(), &key);
         // An alarm is among the openings only for its turn, which this may outlast.
         let is_for_alarm = name.is_none() && self.openings.alarms.lock().contains(&key);
         if self.member.catalog().namespace(key.namespace).is_none() {

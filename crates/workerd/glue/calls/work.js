@@ -126,10 +126,10 @@ export function pauseAlarms(work, ms) {
 
 /**
  * @param {Work | undefined} work
- * @param {number} ms Until one last alarm may start.
+ * @param {number | null} ms Until one last alarm may start.
  */
 export function stopAlarms(work, ms) {
-  if (work) work.lastAlarmAt ??= now() + ms;
+  if (work && ms !== null) work.lastAlarmAt ??= now() + ms;
 }
 
 /** @param {Work | undefined} work */
@@ -146,7 +146,8 @@ export function admitAlarm(work, isLeaving) {
   const isNeeded = () => work && inFamily(work, ({ promised }) => promised.size > 0);
   if (!isLeaving) return work && now() < work.alarmsPausedUntil && !isNeeded() ? "wait" : "start";
   const at = work?.lastAlarmAt ?? Infinity;
-  if (at === Infinity || !work?.promised.values().some((it) => it.mayNeedAlarm)) return "refuse";
+  // A refusal uses up a retry, and an object with such work may yet stay.
+  if (at === Infinity || !work?.promised.values().some((it) => it.mayNeedAlarm)) return isNeeded() ? "wait" : "refuse";
   if (now() < at) return "wait";
   forgoLastAlarm(work);
   return "start";

@@ -159,7 +159,7 @@ async fn work_that_waits_for_a_sockets_reply_outlasts_a_deploy() {
     };
     tokio::join!(fleet.deploy(lobbies(2)), reply);
     let notes = app.get_when_served("/notes/notes").await.json();
-    expected_failure("the work was cut", async { assert_eq!(notes[0], "sold", "the work was cut") }).await;
+    assert_eq!(notes[0], "sold");
 }
 
 #[tokio::test(flavor = "multi_thread")]

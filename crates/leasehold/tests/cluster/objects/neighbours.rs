@@ -143,7 +143,6 @@ async fn an_answer_that_is_left_unread_does_not_stall_a_drain() {
     }
 }
 
-/// A hand-over can't tell the call that the work waits for from a new order.
 #[tokio::test]
 async fn work_that_waits_for_a_call_from_outside_outlasts_a_deploy() {
     let shops = Shops::start().await;
@@ -156,8 +155,7 @@ async fn work_that_waits_for_a_call_from_outside_outlasts_a_deploy() {
         app.get_when_served("/cart/webhook").await;
     };
     tokio::join!(shops.redeploy("webhook"), bank);
-    let is_paid = call(&app, "/cart/state").await["state"] == "paid";
-    expected_failure("the order is unpaid", async { assert!(is_paid, "the order is unpaid") }).await;
+    assert_eq!(call(&app, "/cart/state").await["state"], "paid");
 }
 
 #[tokio::test]
