@@ -7,13 +7,16 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use leasehold_model::{GroupId, Kind, NamespaceId, Shares, catalog::Catalog};
+use leasehold_model::{
+    GroupId, Kind, NamespaceId, Shares,
+    catalog::{Catalog, CodeUpdate},
+};
 use leasehold_runtime::Order;
 use leasehold_storage::{DueAlarm, Storage};
 use metrics::counter;
 use tokio::time::{sleep, timeout};
 
-use crate::{Knock, Visit, host::Host, objects::ObjectsNode, room, target::Target};
+use crate::{Knock, Visit, handover::WORK_PATIENCE, host::Host, objects::ObjectsNode, room, target::Target};
 
 const MAX_WAKING: u64 = 320;
 /// A wake-up that takes longer goes on, but gives up its turn. Otherwise one function with a stuck
@@ -27,6 +30,7 @@ const MAX_WARMED: usize = 128;
 const MAX_WARMING: usize = 4;
 /// Objects are sent off to a process that takes longer to start, and their calls wait for it.
 const WARM_UP: Duration = Duration::from_secs(3);
+const DEFERRED_CHECK: Duration = Duration::from_millis(500);
 
 pub async fn follow(node: Arc<ObjectsNode>) {
     tokio::join!(
@@ -46,10 +50,12 @@ async fn deploys(node: &Arc<ObjectsNode>) {
     let mut before = catalogs.borrow_and_update().clone();
     while catalogs.changed().await.is_ok() {
         let catalog = catalogs.borrow_and_update().clone();
-        for host in node.hosts.all() {
-            let has_changed = |class| Target::shares_of(&before, class) != Target::shares_of(&catalog, class);
-            if host.classes().any(has_changed) || host.is_outdated(&catalog) {
-                tokio::spawn(send_off(node.clone(), host, Instant::now()));
+        let (tenants, now) = (BTreeSet::from_iter(catalog.tenants_changed_since(&before)), Instant::now());
+        for host in node.hosts.all().into_iter().filter(|host| tenants.contains(&host.version.tenant)) {
+            let is_current =
+                |class| Target::all_of(&catalog, class).map(|it| it.version).eq([host.version.id]);
+            if !host.classes().all(is_current) {
+                tokio::spawn(send_off(node.clone(), host, now));
             }
         }
         if let Some(storage) = node.member.storage().borrow().clone() {
@@ -59,19 +65,38 @@ async fn deploys(node: &Arc<ObjectsNode>) {
     }
 }
 
-/// Its objects serve on while their next process starts.
+/// The objects serve on while their next process starts, and for as long as their user has deferred the update.
 async fn send_off(node: Arc<ObjectsNode>, host: Arc<Host>, since: Instant) {
+    let first = node.member.catalog();
     if host.runner.instances() > 0 {
-        let catalog = node.member.catalog();
-        let targets = host.classes().flat_map(|class| Target::all_of(&catalog, class));
+        let targets = host.classes().flat_map(|class| Target::all_of(&first, class));
         _ = timeout(WARM_UP, join_all(targets.map(|target| warm(&node, &host.storage, target)))).await;
     }
-    let (catalog, grants) = (node.member.catalog(), host.intake().granted());
-    for grant in grants {
-        grant.send_off(since, |host| Target::version_of(&catalog, &grant.key) != Some(host.version.id));
-    }
-    if host.is_outdated(&catalog) {
-        host.runner.retire();
+    loop {
+        let (catalog, mut is_any_deferred) = (node.member.catalog(), false);
+        for grant in host.drained().map(|intake| intake.granted()).unwrap_or_default() {
+            if Target::version_of(&catalog, &grant.key) == Some(host.version.id) {
+                continue;
+            }
+            let (time, is_deferred) = match Target::code_update(&first, grant.key.namespace) {
+                None => (WORK_PATIENCE, false),
+                Some(CodeUpdate::Immediate) => (Duration::ZERO, false),
+                Some(CodeUpdate::Deferred { most_ms }) => (Duration::from_millis(most_ms.into()), true),
+            };
+            if is_deferred && since.elapsed() < time && host.intake().is_running(&grant.key) {
+                is_any_deferred = true;
+            } else {
+                grant.send_off(&host, since + time);
+            }
+        }
+        if !is_any_deferred && host.is_outdated(&catalog) {
+            host.runner.retire();
+        }
+        // A later deploy that is in more of a hurry has a task of its own, and retires the process.
+        if !is_any_deferred || host.runner.is_retired() {
+            return;
+        }
+        sleep(DEFERRED_CHECK).await;
     }
 }
 

@@ -15,7 +15,9 @@ use futures::{
 };
 use leasehold_member::Member;
 use leasehold_model::{
-    GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId, catalog::Namespace, version::Version,
+    GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId,
+    catalog::{CodeUpdate, Namespace},
+    version::Version,
 };
 use leasehold_runtime::{Agent, Mark, ProcessId, Runtimes};
 use metrics::counter;
@@ -197,6 +199,7 @@ impl Objects {
     }
 
     /// Waits until none of a tenant's objects has a call or a socket open to code that has been replaced, or can get one.
+    /// That leaves out those whose user has deferred the update.
     pub async fn until_old_code_is_closed(&self, tenant: TenantId) {
         let mut grants = Vec::from_iter(self.node.grants.lock().values().cloned());
         loop {
@@ -206,6 +209,7 @@ impl Objects {
                 grant.reachable_version().is_some_and(|version| {
                     catalog.namespace(class).is_none_or(|class| class.tenant == tenant)
                         && Target::version_of(&catalog, &grant.key) != Some(version)
+                        && !matches!(Target::code_update(&catalog, class), Some(CodeUpdate::Deferred { .. }))
                 })
             });
             if grants.is_empty() {

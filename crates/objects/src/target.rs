@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use leasehold_model::{
     NamespaceId, ObjectKey, VersionId,
-    catalog::{Catalog, Detail, Function, Tenant},
+    catalog::{Catalog, CodeUpdate, Detail, Function, Tenant},
 };
 
 use crate::Refusal;
@@ -46,20 +46,20 @@ impl<'a> Target<'a> {
         Target::of_object(catalog, key).ok().map(|target| target.version)
     }
 
-    pub fn all_of(catalog: &'a Catalog, namespace: NamespaceId) -> impl Iterator<Item = Self> {
-        let tenant = Self::of(catalog, namespace).ok().map(|target| target.tenant);
-        let shares = Self::shares_of(catalog, namespace).into_iter();
-        shares.filter_map(move |(version, _)| Some(Self { tenant: tenant?, version }))
+    pub fn code_update(catalog: &Catalog, namespace: NamespaceId) -> Option<CodeUpdate> {
+        match Target::of(catalog, namespace) {
+            Ok(_) => function_of(catalog, namespace)?.code_update,
+            Err(_) => Some(CodeUpdate::Immediate),
+        }
     }
 
-    /// The versions that the namespace's objects run, each with its percentage of them.
-    pub fn shares_of(catalog: &Catalog, namespace: NamespaceId) -> Vec<(VersionId, f64)> {
-        match (Target::of(catalog, namespace), function_of(catalog, namespace)) {
-            (Ok(_), Some(function)) => {
-                function.deployment.iter().copied().filter(|(_, share)| *share > 0.0).collect()
-            }
-            (target, _) => target.iter().map(|target| (target.version, 100.0)).collect(),
-        }
+    /// One for each version that has a share of the namespace's objects.
+    pub fn all_of(catalog: &'a Catalog, namespace: NamespaceId) -> impl Iterator<Item = Self> {
+        let shares = function_of(catalog, namespace).map_or(&[][..], |function| &function.deployment);
+        Self::of(catalog, namespace).into_iter().flat_map(move |first| {
+            let others = shares.iter().skip(1).filter(|(_, percent)| *percent > 0.0);
+            [first].into_iter().chain(others.map(move |&(version, _)| Self { version, ..first }))
+        })
     }
 }
 

@@ -16,12 +16,15 @@ use std::{
 };
 
 use futures::FutureExt;
+use leasehold_model::catalog::CodeUpdate;
 use leasehold_runtime::Order;
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{Grant, State, life::Stay};
 use crate::{
     handover::{Departure, Doing, Manner, Step, Trial, WORK_LIMIT, WORK_PATIENCE, Work},
+    host::Host,
+    target::Target,
     timers::now_ms,
 };
 
@@ -63,11 +66,13 @@ impl OpenCalls {
 }
 
 impl Grant {
-    /// Has the object leave the process that `unwanted` picks, if it is there. Its time for work runs from `since`.
-    pub fn send_off(&self, since: Instant, unwanted: impl FnOnce(&crate::host::Host) -> bool) {
+    /// Has the object leave this process, if it is there. It may serve on for its work until the deadline.
+    pub fn send_off(&self, from: &Host, deadline: Instant) {
         let mut state = self.state.lock();
-        if state.placement.as_ref().is_some_and(|at| unwanted(at.host())) {
-            state.sent_off.get_or_insert(since);
+        if state.placement.as_ref().is_some_and(|at| std::ptr::eq(at.host(), from))
+            && state.sent_off.is_none()
+        {
+            state.sent_off = Some(deadline);
             drop(state);
             self.phase_changed.notify_waiters();
         }
@@ -91,18 +96,24 @@ impl Stay<'_> {
 
     pub fn new_departure(&self) -> Departure {
         let (now, sent_off) = (Instant::now(), self.grant.state.lock().sent_off);
-        Departure::new(now, sent_off.unwrap_or(now) + self.time_for_work())
+        Departure::new(now, sent_off.unwrap_or(now + self.time_for_work()))
     }
 
     /// The hand-over for an object that is wanted elsewhere now. `None` unless it is departing, and may still take calls here.
     pub fn first_trial(&self) -> Option<Manner> {
+        let has_time = !self.time_for_work().is_zero();
         let state = self.grant.state.lock();
-        let may_stay = state.is_departing() && state.ajar.is_some() && !self.time_for_work().is_zero();
-        may_stay.then_some(Manner::Trial(Trial::BRIEF))
+        let may_stay = state.is_departing()
+            && state.ajar.is_some()
+            && state.sent_off.is_none_or(|it| Instant::now() < it);
+        (may_stay && has_time).then_some(Manner::Trial(Trial::BRIEF))
     }
 
+    /// From now on. A later change of the catalog may shorten a departure.
     fn time_for_work(&self) -> Duration {
-        if self.may_finish_work() { WORK_PATIENCE } else { Duration::ZERO }
+        let catalog = self.node.member.catalog();
+        let is_immediate = Target::code_update(&catalog, self.key().namespace) == Some(CodeUpdate::Immediate);
+        if is_immediate && self.is_outdated(&catalog) { Duration::ZERO } else { WORK_PATIENCE }
     }
 
     async fn serve_until_free(&self, departure: &mut Departure) -> Manner {
@@ -139,16 +150,14 @@ impl Stay<'_> {
                 Step::Pause if self.is_in_use() => return at_once(departure),
                 Step::Pause if self.close(turnover) => {
                     drop(staying);
-                    return self.wait_closed(work, departure.deadline()).await;
+                    return self.wait_closed(work).await;
                 }
                 Step::Pause if Instant::now() >= departure.deadline() => return Manner::Forced,
                 Step::Pause => {}
             }
         }
         match timeout(ASK_PATIENCE, self.work()).await {
-            Ok(work) if !self.is_in_use() && self.grant.calls() == 0 => {
-                self.wait_closed(work, departure.deadline()).await
-            }
+            Ok(work) if !self.is_in_use() && self.grant.calls() == 0 => self.wait_closed(work).await,
             _ => Manner::Forced,
         }
     }
@@ -193,7 +202,7 @@ impl Stay<'_> {
     }
 
     /// Background work may go on while nothing waits for the object.
-    async fn wait_closed(&self, work: Work, deadline: Instant) -> Manner {
+    async fn wait_closed(&self, work: Work) -> Manner {
         if work.is_pending() {
             let _staying = self.host().crowd.count_staying();
             let is_wanted = async {
@@ -204,7 +213,7 @@ impl Stay<'_> {
             tokio::select! {
                 biased;
                 () = is_wanted => {}
-                _ = timeout_at(deadline.into(), self.grant.until_work_is_done()) => {}
+                _ = timeout(WORK_PATIENCE, self.grant.until_work_is_done()) => {}
             }
             return Manner::Forced;
         }

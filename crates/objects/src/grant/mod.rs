@@ -87,7 +87,7 @@ struct State {
     turnover: u64,
     open_calls: OpenCalls,
     ajar: Option<Ajar>,
-    /// Since when it has been wanted out of its process, if that is not for the process's retirement alone.
+    /// When its time for work ends, if it has been sent off from its code.
     sent_off: Option<Instant>,
     /// Whether it has been found to have work since it began to depart, and so takes all calls where it is.
     serves_on: bool,

@@ -307,8 +307,9 @@ impl Object {
             Action::CallOff => {
                 // A look that is left behind changes nothing.
                 let is_looking = matches!(leaving.task, Some((Task::Look, _)));
-                let owes_answer = world.process.owes_answer_for(object) && !is_looking;
-                let stands = resident.is_granted && !leaving.is_cut && !owes_answer;
+                let stands = resident.is_granted
+                    && !leaving.is_cut
+                    && (is_looking || !world.process.owes_answer_for(object));
                 if let (Manner::Trial(_), Some(departure)) = (leaving.manner, &mut self.departure) {
                     departure.called_off(world.origin + now, now - leaving.began);
                 }

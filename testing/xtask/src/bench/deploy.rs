@@ -97,7 +97,10 @@ async fn deploy(contender: &Contender, rate: f64, jobs: u32) -> Result<Vec<(&'st
 }
 
 async fn open_objects(fleet: &Fleet) -> f64 {
-    join_all(fleet.nodes.iter().map(|node| fleet.metric(node, "leasehold_objects_granted"))).await.iter().sum()
+    join_all(fleet.nodes.iter().map(|node| fleet.metric(node, "leasehold_objects_granted")))
+        .await
+        .iter()
+        .sum()
 }
 
 async fn busiest_share(fleet: &Fleet, time: Duration) -> f64 {
