@@ -138,6 +138,7 @@ pub async fn gather(State(api): State<Api>, request: Request, next: Next) -> Res
 #[cfg(test)]
 mod tests {
     use serde::Deserialize;
+    use serde_json::json;
 
     use super::*;
 

@@ -217,7 +217,11 @@ impl StartedCall {
                 running.take().inspect(|_| leasehold_timing::steps::answered(self.shard));
             }
             if progress == Progress::Answered {
-                visit.lock().idle();
+                let mut visit = visit.lock();
+                visit.idle();
+                if self.is_upgrade {
+                    visit.linger();
+                }
             } else if is_lingering.load(Relaxed) {
                 streaming.notify_one();
             }
@@ -229,9 +233,6 @@ impl StartedCall {
                 // What follows an answer at once is only its end.
                 is_lingering.store(!self.is_upgrade, Relaxed);
                 tokio::time::sleep(LINGER / 2).await;
-                if self.is_upgrade {
-                    visit.lock().idle();
-                }
                 visit.lock().linger();
                 loop {
                     streaming.notified().await;

@@ -82,7 +82,8 @@ impl Stay<'_> {
             let may_ring =
                 action == Action::Start(Task::Look) || facts.must_stay && self.object.alarm().is_some();
             // But another object's call may be waiting for one, as when an alarm writes a batch.
-            let is_on_trial = hand_over.is_on_trial();
+            let is_on_trial = hand_over.is_on_trial()
+                || hand_over.activity() == Activity::Stopping && stopped_alarms == Some(true);
             let is_called = facts.has_promised_calls || is_on_trial && facts.has_open_calls;
             let stops_alarms =
                 (may_ring || stopped_alarms.is_some()) && !hand_over.is_optional() && !is_called;

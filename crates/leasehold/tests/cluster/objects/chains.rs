@@ -121,9 +121,12 @@ impl Shop {
         Script::new(name, include_str!("chains.js")).set("compatibility_date", json!("2026-12-01"))
     }
 
+    fn bound(&self, name: &str, version: u32) -> Script {
+        self.bindings.iter().cloned().fold(Self::script(name).var("VERSION", version), Script::binding)
+    }
+
     async fn deploy(&self, name: &str, version: u32) {
-        let script = Self::script(name).var("VERSION", version);
-        self.fleet.deploy(self.bindings.iter().cloned().fold(script, Script::binding)).await;
+        self.fleet.deploy(self.bound(name, version)).await;
     }
 
     /// Orders come in at the last node, from a while before `change` until it has ended.
@@ -355,16 +358,16 @@ async fn long_payments_outlast_hand_overs_that_follow_each_other() {
     shop.sell_these_through(paid_at_a_slow_ledger, deploys).await;
 }
 
-/// The carts' time runs while the ledgers' hand-over holds their calls.
+/// The carts' time runs while the ledgers' hand-over holds their calls. Only forced ones begin at known times.
 #[tokio::test]
 async fn long_payments_outlast_hand_overs_that_overlap() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
     let deploy_after = async |seconds, name| {
         sleep(Duration::from_secs(seconds)).await;
-        shop.deploy(name, 1).await;
+        shop.fleet.deploy(shop.bound(name, 1).immediately()).await;
     };
     let deploys = join_all([deploy_after(0, "books"), deploy_after(3, "shop")]);
-    shop.sell_these_through(paid_at_a_slow_ledger, deploys).await;
+    shop.expect_unpaid(&shop.take_orders(paid_at_a_slow_ledger, deploys).await, BY_DEPLOY).await;
 }
 
 /// Each payment calls an object that calls another, and neither has work of its own.
