@@ -14,10 +14,10 @@ use super::table::Figure;
 
 pub const NODE_CORES: usize = 3;
 /// It takes about 70% of the shop's owner.
-const RATE: f64 = 2800.0;
+const RATE: f64 = 3700.0;
 const RAMP_SECONDS: u32 = 10;
 /// Carts stay open for their alarms, and there are over 10,000 by then.
-const WARM_UP_SECONDS: u64 = 36;
+const WARM_UP_SECONDS: u64 = 40;
 const MEASURED_SECONDS: usize = 10;
 const JOBS: [&str; 4] = ["payment", "webhook", "alarm", "stream"];
 /// As in desks.js.
