@@ -26,6 +26,12 @@ pub enum Scene {
     LeaderOnIsland,
     /// An owner's last writes are only with its scribes, which die and are settled before it is
     ScribesSettledFirst,
+    /// An owner that is cut from its cluster writes over its seal, on a store that ignores conditions
+    SealOverwritten,
+    /// Another node's sealer seals an owner's shared logs, while the owner can't name new ones
+    SharedLogsSealed,
+    /// An owner loses all but its scribes, the store last, and writes on
+    OnlyScribesLeft,
 }
 
 impl Scene {
@@ -37,6 +43,9 @@ impl Scene {
             "trusts-404" => Some(Self::StrayDenials),
             "early-grant" => Some(Self::LeaderOnIsland),
             "sweep-asks-nobody" => Some(Self::ScribesSettledFirst),
+            "no-second-mark" => Some(Self::SealOverwritten),
+            "any-log-counts" => Some(Self::SharedLogsSealed),
+            "scribes-unsealed" => Some(Self::OnlyScribesLeft),
             _ => None,
         }
     }
@@ -58,14 +67,17 @@ impl Scene {
 
     fn shape(self) -> Shape {
         let usual = Shape { objects: 2, ..Shape::default() };
+        let storage = Options { scribes_from: 2, scribes_from_rate: 0, ..Options::default() };
         match self {
             Self::UnlistedLog | Self::SlowSeals => {
                 let fold_interval = Duration::from_millis(200);
                 Shape { storage: Options { fold_interval, fold_slots: 4, ..Options::default() }, ..usual }
             }
-            Self::StrayDenials | Self::LeaderOnIsland => usual,
+            Self::StrayDenials | Self::LeaderOnIsland | Self::SealOverwritten => usual,
+            Self::SharedLogsSealed | Self::OnlyScribesLeft => {
+                Shape { nodes: 6, objects: 12, storage, ..usual }
+            }
             Self::ScribesSettledFirst => {
-                let storage = Options { scribes_from: 2, scribes_from_rate: 0, ..Options::default() };
                 Shape { nodes: 6, storage, sweep_every: Duration::from_millis(500), ..usual }
             }
         }
@@ -77,6 +89,11 @@ impl Scene {
         let (incarnation, _) = cluster.member(owner).incarnation().expect("it owns an object");
         let slow_seals =
             |time| cluster.stores[0].traps.lock().slow_seals = Some((format!("logs/{incarnation}"), time));
+        let bystanders = || {
+            let (scribes, mut others) = (cluster.scribes_of(owner), cluster.nodes());
+            others.retain(|node| *node != owner && !scribes.contains(node));
+            others
+        };
         match self {
             Self::SlowSeals => {
                 slow_seals(sim.dice.millis(600..900));
@@ -119,6 +136,24 @@ impl Scene {
                 sim.sleep(sim.dice.millis(100..500)).await;
                 slow_seals(sim.dice.millis(4000..8000));
                 scribes.into_iter().chain([owner]).for_each(|node| sim.kill(node));
+            }
+            Self::SealOverwritten => {
+                cluster.lie(Lie::IgnoresConditions, FAULT);
+                for peers in [Side::Nodes, Side::Coordinators] {
+                    cluster.cut_both_ways(Side::One(owner), peers, CutKind::Refuse, FAULT);
+                }
+            }
+            Self::SharedLogsSealed => {
+                sim.kill(sim.dice.pick(&bystanders()));
+                sim.sleep(sim.dice.millis(2000..3400)).await;
+                cut(owner, Side::Stores);
+            }
+            Self::OnlyScribesLeft => {
+                // Any peer that it asks would tell it of its end.
+                bystanders().into_iter().for_each(|node| cut(owner, Side::One(node)));
+                cut(owner, Side::Coordinators);
+                sim.sleep(sim.dice.millis(2000..4000)).await;
+                cut(owner, Side::Stores);
             }
         }
     }
