@@ -7,7 +7,7 @@ use std::time::Duration;
 use leasehold_check::workload::{OnSale, Registers};
 use leasehold_check::{Load, Options, Pace, Report, Stall, Tallies, apps};
 
-use crate::{App, Fleet, Launch, Member, Process, Script, client};
+use crate::{App, Fleet, Launch, Member, Process, Script, client, is_within};
 
 const REGISTERS: u64 = 60;
 const SOCKETS: u64 = 20;
@@ -185,7 +185,9 @@ impl Verdict {
     #[track_caller]
     pub fn kept_functions_serving(&self) -> &Self {
         let slowest = self.since(WARM_UP.as_secs() as usize).stateless.quantile_ms(1.0);
-        assert!(slowest <= 1000.0, "a stateless request took {slowest} ms");
+        let is_prompt = Duration::try_from_secs_f64(slowest / 1000.0)
+            .is_ok_and(|took| is_within(took, Duration::from_secs(1)));
+        assert!(is_prompt, "a stateless request took {slowest} ms");
         self
     }
 
@@ -206,7 +208,7 @@ impl Verdict {
 fn assert_within<'a>(stalls: impl Iterator<Item = &'a Stall>, seconds: u64) {
     let longest = stalls.max_by_key(|stall| stall.length).expect("an object that was called");
     assert!(
-        longest.length <= Duration::from_secs(seconds),
+        is_within(longest.length, Duration::from_secs(seconds)),
         "the limit is {seconds} s, but a stall took {longest}"
     );
 }

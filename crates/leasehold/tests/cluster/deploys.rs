@@ -7,13 +7,10 @@ use std::{
 
 use leasehold_testbed::{
     Account, Fleet, Member, Script, Signal, Treatment, api_result, client, eventually, reqwest::Method,
+    within,
 };
 use serde_json::{Value, json};
-use tokio::{
-    net::TcpListener,
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{net::TcpListener, sync::watch, time::sleep};
 
 const CODE: &str = r#"
     import { DurableObject } from "cloudflare:workers";
@@ -187,5 +184,5 @@ async fn a_drain_waits_for_a_sockets_background_work_but_not_for_the_socket() {
         () = fleet.nodes[0].ended() => panic!("the node left first"),
         heard = witness.accept() => drop(heard.unwrap()),
     }
-    timeout(Duration::from_secs(10), fleet.nodes[0].ended()).await.expect("the node stays for the socket");
+    within(Duration::from_secs(10), fleet.nodes[0].ended()).await.expect("the node stays for the socket");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use leasehold_check::workload::OnSale;
 use leasehold_check::{Load, Options, Pace};
 use leasehold_testbed::reqwest::Method;
-use leasehold_testbed::{App, Cluster, Dev, Reply, eventually, tools};
+use leasehold_testbed::{App, Cluster, Dev, Reply, eventually, is_within, tools};
 use serde_json::{Value, json};
 
 async fn change(shop: &App, cart: &str, step: &str, body: Value) -> Reply {
@@ -54,7 +54,7 @@ async fn dev_loses_a_node_in_an_on_sale_and_keeps_its_data_over_ctrl_c() {
     load.run_until(Duration::from_secs(10)).await;
     let summary = load.finish().await.unwrap().summary;
     assert!(summary.is_correct() && summary.during(..).all().failed == 0, "{summary}");
-    assert!(summary.stalls[0].length <= Duration::from_secs(15), "{summary}");
+    assert!(is_within(summary.stalls[0].length, Duration::from_secs(15)), "{summary}");
 
     let family = cluster.process().family();
     cluster.interrupt().await;

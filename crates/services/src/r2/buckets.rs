@@ -33,6 +33,7 @@ impl R2 {
             // Another request may have deleted it meanwhile.
             if draft.catalog.namespace(bucket.namespace.id).is_some() {
                 self.check_empty(bucket, Some(draft.catalog.revision(draft.tenant))).await?;
+                leasehold_model::pause_point("bucket-closed").await;
                 draft.push(Edit::DeleteNamespace(bucket.namespace.id));
             }
             Ok((draft, ()))

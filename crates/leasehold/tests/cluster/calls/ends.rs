@@ -1,6 +1,6 @@
 //! Bodies, tunnels and sockets that break. Their reader sees all that was sent, or an error.
 
-use leasehold_testbed::{Fleet, Launch, expected_failure};
+use leasehold_testbed::{Fleet, Launch, expected_failure, within};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -228,7 +228,7 @@ async fn a_busy_process_passes_on_the_last_messages_of_clients_that_leave_togeth
         for mut socket in join_all(sockets).await {
             socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
         }
-        let first = tokio::time::timeout(std::time::Duration::from_secs(9), outcome(&app, &names[0])).await;
+        let first = within(std::time::Duration::from_secs(9), outcome(&app, &names[0])).await;
         first.expect("its close waited for the end of the node's patience");
         for name in names {
             assert_eq!(outcome(&app, &name).await, "closed after 3");

@@ -4,7 +4,7 @@ use std::process::Stdio;
 
 use futures::{StreamExt, stream};
 use leasehold_testbed::{
-    Fleet, Launch, Process, Reply, Signal, WebSocket, eventually, exchange, expected_failure, tools,
+    Fleet, Launch, Process, Reply, Signal, WebSocket, eventually, exchange, expected_failure, tools, within,
 };
 use socket2::SockRef;
 use tokio::{
@@ -46,7 +46,7 @@ async fn the_sockets_of_a_paused_owner_close_while_others_answer() {
     let before = join_all(sockets.iter_mut().map(exchange)).await;
     cluster.node(2).process.family().into_iter().for_each(|process| process.pause());
 
-    let after = tokio::time::timeout(Duration::from_secs(15), join_all(sockets.iter_mut().map(exchange)));
+    let after = within(Duration::from_secs(15), join_all(sockets.iter_mut().map(exchange)));
     let after = after.await.expect("a socket neither answered nor closed");
     assert!((1..40).contains(&after.iter().flatten().count()), "{after:?}");
     for (room, (before, after)) in before.iter().zip(after).enumerate() {

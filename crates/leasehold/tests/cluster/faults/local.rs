@@ -8,13 +8,14 @@ use std::time::Duration;
 use leasehold_check::apps;
 use leasehold_testbed::{
     App, Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, client, eventually, files_under,
+    is_within,
 };
 
 #[track_caller]
 fn assert_the_sale_went_on(verdict: &Verdict, from: usize) {
     assert_eq!(verdict.sale.summary.during(from..).all().failed_attempts, 0);
     assert!(
-        verdict.sale.summary.stalls[0].length <= Duration::from_secs(1),
+        is_within(verdict.sale.summary.stalls[0].length, Duration::from_secs(1)),
         "{}",
         verdict.sale.summary.stalls[0]
     );

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_testbed::{Fleet, Launch, Process, Signal, Treatment, Trial};
+use leasehold_testbed::{Fleet, Launch, Process, Signal, Treatment, Trial, within};
 use tokio::sync::mpsc;
 
 use super::{OUTAGE_SECONDS, welcome_back};
@@ -114,9 +114,7 @@ async fn the_heir_dies_during_its_restore_and_so_does_the_next() {
             }
             Treatment::Pass
         });
-        let heir = tokio::time::timeout(Duration::from_secs(10), reading.recv())
-            .await
-            .expect("no heir read anything");
+        let heir = within(Duration::from_secs(10), reading.recv()).await.expect("no heir read anything");
         dead = trial.fleet.nodes.iter().find(|node| Some(node.ip) == heir).unwrap();
         trial.fleet.store.heal();
     }

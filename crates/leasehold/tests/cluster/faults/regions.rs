@@ -14,7 +14,7 @@ use std::{
 
 use leasehold_check::{Load, Options, Pace, Summary, apps, workload::OnSale};
 use leasehold_testbed::{
-    App, Cut, EVERY_NODE, Fleet, Launch, Minio, STORE, Treatment, client, eventually, succeeds,
+    App, Cut, EVERY_NODE, Fleet, Launch, Minio, STORE, Treatment, client, eventually, is_within, succeeds,
 };
 
 /// The last has more nodes than can fail together by coincidence.
@@ -171,7 +171,8 @@ fn assert_undisturbed(name: &str, summary: &Summary, seconds: Range<usize>) {
     let all = summary.during(seconds.clone()).all();
     let slowest = all.quantile_ms(1.0);
     eprintln!("{name}, seconds {seconds:?}: the slowest of {} requests took {slowest:.0} ms", all.requests());
-    assert!(all.accepted > 0 && all.failed_attempts == 0 && slowest <= 1000.0, "{}", summary.timeline(1));
+    let is_prompt = || is_within(Duration::from_secs_f64(slowest / 1000.0), Duration::from_secs(1));
+    assert!(all.accepted > 0 && all.failed_attempts == 0 && is_prompt(), "{}", summary.timeline(1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -220,7 +221,11 @@ async fn shards_leave_each_region_whose_machines_are_cut_off_and_come_back() {
     }
     let (summaries, fleet) = world.finish().await;
     for (index, ((name, _), summary)) in REGIONS.iter().zip(&summaries).enumerate() {
-        assert!(summary.stalls[0].length <= Duration::from_secs(15), "{name}: {}", summary.stalls[0]);
+        assert!(
+            is_within(summary.stalls[0].length, Duration::from_secs(15)),
+            "{name}: {}",
+            summary.stalls[0]
+        );
         for (_, seconds) in cuts.iter().enumerate().filter(|(cut, _)| *cut != index) {
             assert_undisturbed(name, summary, seconds.clone());
         }

@@ -1,9 +1,9 @@
 //! Enough nodes for scribes, with nothing set, and those scribes die or go silent.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
 
 use leasehold_check::apps;
-use leasehold_testbed::{Fleet, Launch, Member, Trial, eventually, succeeds};
+use leasehold_testbed::{Fleet, Launch, Member, Trial, eventually, is_within, succeeds};
 
 use crate::data::backups::{cluster_on, offline};
 
@@ -57,7 +57,9 @@ async fn a_scribe_is_killed_and_another_is_paused() {
     verdict.is_correct().answers_within(5);
     // A scribe is an ordinary node, and may own registers itself.
     let others = verdict.registers.stalls.iter().filter(|stall| !owned.contains(&stall.object));
-    others.for_each(|stall| assert!(stall.length.as_millis() <= 1000, "a healthy node's stall took {stall}"));
+    others.for_each(|stall| {
+        assert!(is_within(stall.length, Duration::from_secs(1)), "a healthy node's stall took {stall}")
+    });
     assert_eq!(verdict.fleet.expiries(), 2);
     let is_swept = async || (!in_bucket.is_subset(&scribes_in_bucket(&verdict.fleet).await)).then_some(());
     eventually("the sweep deletes a dead scribe's logs", is_swept).await;

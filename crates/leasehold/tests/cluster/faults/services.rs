@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_testbed::{App, EVERY_NODE, Fleet, Launch, Minio, Treatment, eventually};
+use leasehold_testbed::{App, EVERY_NODE, Fleet, Launch, Minio, Treatment, eventually, is_within};
 use serde_json::json;
 use tokio::{task::JoinSet, time::sleep};
 
@@ -127,7 +127,7 @@ async fn every_node_is_lost() {
     let mut run = Run::start(Launch::default()).await;
     for victim in 0..NODES {
         run.shop.fleet.nodes[victim].destroy();
-        assert!(run.progress(Some(victim)).await <= LONGEST_STALL);
+        assert!(is_within(run.progress(Some(victim)).await, LONGEST_STALL));
         let heir = run.shop.fleet.add_node(Launch::default()).await;
         heir.ready().await;
         run.record.lock().unwrap().addresses[victim] = heir.address;
@@ -142,7 +142,7 @@ async fn every_owner_is_paused() {
     for (index, victim) in run.shop.fleet.nodes.iter().enumerate() {
         victim.pause();
         let (stall, ()) = tokio::join!(run.progress(Some(index)), sleep(Duration::from_secs(8)));
-        assert!(stall <= LONGEST_STALL);
+        assert!(is_within(stall, LONGEST_STALL));
         victim.resume();
         run.progress(None).await;
     }
@@ -170,7 +170,7 @@ async fn lose_the_store_and_then_the_nodes(launch: Launch) {
     };
     outage(&run, 12).await;
     run.shop.fleet.store.heal();
-    assert!(run.progress(None).await <= LONGEST_STALL);
+    assert!(is_within(run.progress(None).await, LONGEST_STALL));
     // Whatever is confirmed during this outage exists only on nodes that are about to be lost.
     outage(&run, 2).await;
     run.shop.fleet.nodes.iter().for_each(|node| node.destroy());

@@ -11,7 +11,7 @@ use axum::{Router, http::Uri};
 use futures::{SinkExt, StreamExt, join};
 use leasehold_testbed::{
     Account, App, Cut, Fleet, Launch, Minio, PATIENCE, Reply, STORE, Script, StoreRequest, Treatment,
-    api_result, client, eventually, exchange, reqwest::Method, succeeds,
+    api_result, client, eventually, exchange, is_within, reqwest::Method, succeeds,
 };
 use parking_lot::Mutex;
 use serde_json::json;
@@ -336,7 +336,7 @@ async fn its_cache_put_does_not_wait_for_the_store() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     let began = Instant::now();
     exchange(&mut putter).await.unwrap();
-    assert!(began.elapsed() < Duration::from_secs(3), "it took {:?}", began.elapsed());
+    assert!(is_within(began.elapsed(), Duration::from_secs(3)), "it took {:?}", began.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,7 +8,7 @@ use leasehold_check::apps;
 use leasehold_testbed::reqwest::StatusCode;
 use leasehold_testbed::{
     App, Cut, Fleet, Launch, Minio, STORE, Script, StoreRequest, Treatment, Trial, eventually,
-    expected_failure,
+    expected_failure, within,
 };
 
 async fn break_the_store(seconds: f64, fault: impl FnOnce(&Trial)) {
@@ -137,7 +137,7 @@ async fn lose_a_machine_in_mid_put(minio: Launch) {
         fleet.add_node(Launch::default()).await;
         fleet.app("probes").get_when_served("/counters/back").await;
     };
-    tokio::time::timeout(Duration::from_secs(15), failover).await.expect("an object stalled for over 15 s");
+    within(Duration::from_secs(15), failover).await.expect("an object stalled for over 15 s");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -185,7 +185,7 @@ async fn an_heir_that_gets_no_large_answer_from_the_store_loses_its_shards() {
     owner.destroy();
     let others = fleet.nodes.iter().filter(|node| node.ip != owner.ip).map(|node| node.address);
     let app = App::new("blobs.dev.localhost", others.collect());
-    let served = tokio::time::timeout(Duration::from_secs(15), app.get_when_served("/")).await.is_ok();
+    let served = within(Duration::from_secs(15), app.get_when_served("/")).await.is_ok();
     assert!(served, "it stalled for over 15 s");
     let heir = fleet.nodes.iter().find(|node| Some(&node.ip) == heir.get()).expect("a large answer was lost");
     let has_defect = async || fleet.metric(heir, "leasehold_node_defects").await > 0.0;

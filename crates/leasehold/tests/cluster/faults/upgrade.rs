@@ -3,7 +3,7 @@
 use leasehold_model::Format;
 use leasehold_testbed::{
     EVERY_NODE, Fleet, Launch, Member, Minio, Release, Script, Trial, eventually, expected_failure, fails,
-    from_each_release, succeeds, tools,
+    from_each_release, succeeds, tools, within,
 };
 
 use super::scribes::scribes;
@@ -164,7 +164,7 @@ async fn a_roll_can_be_taken_back_until_the_format_rises_and_then_the_last_relea
     logs(&trial.fleet.coordinators[0], &format!("it is in format {after}, from a newer release")).await;
     trial.fleet.coordinators[1].restart();
     // Left alone, it would keep its term for a minute.
-    let status = tokio::time::timeout(std::time::Duration::from_secs(15), trial.fleet.status()).await;
+    let status = within(std::time::Duration::from_secs(15), trial.fleet.status()).await;
     assert_eq!(status.expect("a coordinator leads")["format"]["current"], after);
 
     trial.fleet.binary = old.clone();

@@ -1,5 +1,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
+use leasehold_testbed::is_within;
+
 use super::*;
 
 const OBJECTS: usize = 30;
@@ -34,7 +36,10 @@ async fn run_once_and_on_time_whether_the_object_is_awake_asleep_or_closed_by_a_
     assert_eq!(names(&at_least(&cluster, OBJECTS, "done").await).len(), OBJECTS);
     let alarms = events_of(&cluster, "alarm").await;
     assert_eq!(alarms.len(), OBJECTS, "{alarms:?}");
-    assert!(latest_ms(&alarms) <= 1000, "{alarms:?}");
+    assert!(
+        is_within(Duration::from_millis(latest_ms(&alarms) as u64), Duration::from_secs(1)),
+        "{alarms:?}"
+    );
     assert_eq!(call(&app, "/awake-0/alarmTime").await, Value::Null);
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use axum::{Router, extract::Path, routing::get};
 use leasehold_testbed::{
-    Cut, Fleet, STORE, Script, Signal, Treatment, api_result, client, eventually,
+    Cut, Fleet, STORE, Script, Signal, Treatment, api_result, client, eventually, is_within,
     reqwest::{Method, StatusCode},
 };
 use parking_lot::Mutex;
@@ -164,5 +164,5 @@ async fn a_node_that_loses_its_disk_does_not_wait_for_its_runs() {
 
     let lost_at = Instant::now();
     eventually("another node repeats the run", async || began(2)).await;
-    assert!(lost_at.elapsed() < Duration::from_secs(15), "{:?}", lost_at.elapsed());
+    assert!(is_within(lost_at.elapsed(), Duration::from_secs(15)), "{:?}", lost_at.elapsed());
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{SinkExt, channel::mpsc, join};
 use leasehold_testbed::{
-    Account, Fleet, Reply, Script, client, eventually, expected_failure,
+    Account, Fleet, Launch, Pauses, Reply, Script, client, eventually, expected_failure,
     reqwest::{Body, Method},
 };
 use serde_json::json;
@@ -40,6 +40,26 @@ async fn of_a_put_and_a_deletion_that_race_exactly_one_succeeds() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_put_between_a_deletions_last_look_and_its_commit_calls_it_off() {
+    let pauses = Pauses::default();
+    let fleet = Fleet::start_with(1, vec![pauses.of(Launch::default()); 2]).await;
+    let account = fleet.account().await;
+    let through = |node: usize| Account {
+        api_url: format!("http://{}/client/v4", fleet.nodes[node].admin),
+        ..account.clone()
+    };
+    create(&account, "files").await;
+    let (hold, deleter) = (pauses.hold("bucket-closed"), through(0));
+    let put = async {
+        hold.reached().await;
+        assert!(succeeds(&through(1), Method::PUT, "files/objects/a", "text").await);
+        drop(hold);
+    };
+    assert!(!join!(succeeds(&deleter, Method::DELETE, "files", ""), put).0, "it was deleted with an object");
+    assert!(succeeds(&account, Method::GET, "files/objects/a", "").await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_put_whose_body_ends_after_the_deletion_fails() {
     let fleet = Fleet::start(1, 1).await;
     let account = fleet.account().await;
@@ -55,12 +75,7 @@ async fn a_put_whose_body_ends_after_the_deletion_fails() {
 }
 
 /// Gives the account by way of the node that is started afterwards.
-async fn delete_halfway(fleet: &mut Fleet) -> Account {
-    let account = fleet.account().await;
-    assert!(succeeds(&account, Method::GET, "files/objects", "").await);
-    fleet.coordinators[0].pause();
-    let told = Reply::to(account.request(&client(), Method::DELETE, "/r2/buckets/files")).await.text();
-    assert!(told.contains("coordinator"), "it didn't get as far as the commit: {told}");
+async fn replace_everything(fleet: &mut Fleet) -> Account {
     fleet.nodes[0].destroy();
     fleet.coordinators[0].destroy();
 
@@ -74,15 +89,21 @@ async fn delete_halfway(fleet: &mut Fleet) -> Account {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bucket_takes_puts_after_its_deletion_died_halfway() {
     let mut fleet = Fleet::start(1, 1).await;
-    create(&fleet.account().await, "files").await;
-    let account = delete_halfway(&mut fleet).await;
+    let account = fleet.account().await;
+    create(&account, "files").await;
+    assert!(succeeds(&account, Method::GET, "files/objects", "").await);
+    fleet.coordinators[0].pause();
+    let told = Reply::to(account.request(&client(), Method::DELETE, "/r2/buckets/files")).await.text();
+    assert!(told.contains("coordinator"), "it didn't get as far as the commit: {told}");
+    let account = replace_everything(&mut fleet).await;
     assert!(succeeds(&account, Method::PUT, "files/objects/a", "text").await);
 }
 
 /// Only a commit can call the deletion off.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_put_after_half_a_deletion_needs_no_coordinator() {
-    let mut fleet = Fleet::start(1, 1).await;
+    let pauses = Pauses::default();
+    let mut fleet = Fleet::start_with(1, vec![pauses.of(Launch::default())]).await;
     let account = fleet.account().await;
     create(&account, "files").await;
     create(&account, "others").await;
@@ -92,7 +113,12 @@ async fn a_put_after_half_a_deletion_needs_no_coordinator() {
     } }";
     let bucket = |name| json!({"type": "r2_bucket", "name": name, "bucket_name": name});
     fleet.deploy(Script::new("app", code).binding(bucket("files")).binding(bucket("others"))).await;
-    delete_halfway(&mut fleet).await;
+    let hold = pauses.hold("bucket-closed");
+    let die_halfway = async {
+        hold.reached().await;
+        replace_everything(&mut fleet).await;
+    };
+    assert!(!join!(succeeds(&account, Method::DELETE, "files", ""), die_halfway).0);
     let app = fleet.app("app");
     let is_kept = async || (app.get("/others").await.text() == "kept").then_some(());
     eventually("another bucket takes a put", is_kept).await;
