@@ -1,6 +1,6 @@
 //! Memory that does no work is taken back, and a node that has none says so.
 
-use leasehold_testbed::{WebSocket, client, expected_at_times};
+use leasehold_testbed::{WebSocket, client};
 
 use super::*;
 
@@ -154,13 +154,18 @@ async fn silent_sockets_of_many_functions_keep_no_new_socket_out() {
     expected_failure("a socket was refused beside", opens).await;
 }
 
-/// Each function has its home on one node or the other.
+/// Every function's home is the node that has the tenant's objects, so requests enter at the other.
 #[tokio::test]
 async fn a_node_with_few_functions_forwards_none_at_half_its_budget() {
     let fleet = Fleet::steady(1, vec![small(200); 2]).await;
-    let entry = &fleet.nodes[0];
     let code = "let table; export default { fetch: () => Response.json((table ??= new Uint8Array(110e6).fill(1))[0]) }";
-    let large = fleet.deploy(Script::new("large", code)).await.via(0);
+    let large = fleet.deploy(Script::new("large", code)).await;
+    let is_placed = async || {
+        let shards = join_all(fleet.nodes.iter().map(|node| fleet.shards_of(node))).await;
+        [0, 1].into_iter().find(|node| shards[*node] == Some(0) && shards[1 - node] > Some(0))
+    };
+    let door = eventually("one node has the tenant's objects", is_placed).await;
+    let (entry, large) = (&fleet.nodes[door], large.via(door));
     let is_past_half = async || {
         call(&large, "/").await;
         (fleet.metric(entry, "leasehold_runtime_memory_bytes").await > f64::from(100 << 20)).then_some(())
@@ -168,10 +173,10 @@ async fn a_node_with_few_functions_forwards_none_at_half_its_budget() {
     eventually("half of the budget is in use", is_past_half).await;
     let are_run_here = async {
         for number in 0..30 {
-            call(&fleet.deploy(hello(&format!("hello-{number}"))).await.via(0), "/").await;
+            call(&fleet.deploy(hello(&format!("hello-{number}"))).await.via(door), "/").await;
             let forwarded = fleet.metric(entry, "leasehold_requests_forwarded_total").await;
             assert!(forwarded == 0.0, "a request was forwarded beside {} functions", number + 1);
         }
     };
-    expected_at_times("a request was forwarded beside", are_run_here).await;
+    expected_failure("a request was forwarded beside", are_run_here).await;
 }
