@@ -31,6 +31,8 @@ impl Release {
             fs::create_dir_all(&source)?;
             let mut shell = Command::new("sh");
             shell.args(["-c", BUILD]).arg(repository("")).arg(self.commit);
+            // A whole run builds them all at once.
+            shell.env("CARGO_BUILD_JOBS", crate::cores().len().div_ceil(Self::ALL.len()).to_string());
             shell.env("CARGO_INCREMENTAL", "0").current_dir(source).status()
         };
         install_once(&own_cache(), &format!("leasehold-{}", self.commit), build).join("leasehold")

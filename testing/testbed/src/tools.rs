@@ -6,6 +6,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 
+const FOLDER: &str = "leasehold-tests";
+
 /// A path in this repository.
 pub fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("a crate in testing/").join(path)
@@ -106,6 +108,11 @@ fn conda_forge_in(cache: &Path, package: &str, program: &str) -> PathBuf {
     install_once(cache, package, create).join("bin").join(program)
 }
 
+/// What the tests of all checkouts share.
+pub fn cache() -> PathBuf {
+    own_cache().join(FOLDER)
+}
+
 pub(crate) fn own_cache() -> PathBuf {
     let home = || env::home_dir().expect("a home folder").join(".cache");
     env::var_os("XDG_CACHE_HOME").map_or_else(home, PathBuf::from)
@@ -117,7 +124,7 @@ pub(crate) fn install_once(
     package: &str,
     install: impl FnOnce(&Path) -> io::Result<ExitStatus>,
 ) -> PathBuf {
-    let cache = cache.join("leasehold-tests");
+    let cache = cache.join(FOLDER);
     fs::create_dir_all(&cache).expect("creating the cache folder");
     let prefix = cache.join(package.replace('=', "-"));
     let lock = File::create(prefix.with_extension("lock")).expect("creating a lock file");

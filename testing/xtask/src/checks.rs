@@ -1,57 +1,19 @@
-//! The linters and the tests, with whatever they need installed first. Nothing is installed system-wide.
+//! The linters, with whatever they need installed first. Nothing is installed system-wide.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{env, fs, thread};
+use std::{env, fs};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use leasehold_testbed::{Release, tools};
-
-use crate::lane;
-
-/// A whole run lints, and builds the earlier releases, in the time that the build and the first tests leave idle.
-pub fn test(nextest: &[String]) -> Result<()> {
-    install_packages()?;
-    if !nextest.is_empty() {
-        return run_tests(nextest);
-    }
-    let beside =
-        |work: fn() -> Result<()>| thread::spawn(move || lane::yield_to_tests().and_then(|()| work()));
-    let chores = [beside(lint), beside(build_earlier_releases), beside(run_examples_in_docs)];
-    let tested = run_tests(&[]);
-    let results = chores.map(|chore| chore.join().unwrap_or_else(|_| Err(anyhow!("an install failed"))));
-    all(results.into_iter().chain([tested]))
-}
-
-fn run_tests(nextest: &[String]) -> Result<()> {
-    tools::minio();
-    if tools::on_path("cargo-nextest").is_none() && !Path::new(".tools/bin/cargo-nextest").exists() {
-        run(&mut cargo("install --locked --root .tools cargo-nextest"))?;
-    }
-    let path = env::var_os("PATH").unwrap_or_default();
-    let path = env::join_paths(env::split_paths(&path).chain([tools::repository(".tools/bin")]))?;
-    let runner = format!("target.'cfg(unix)'.runner = [{:?}, 'lane']", this_program()?);
-    run(cargo("nextest run --workspace --all-features --config").arg(runner).args(nextest).env("PATH", path))
-}
-
-fn build_earlier_releases() -> Result<()> {
-    for release in Release::ALL {
-        release.program();
-    }
-    Ok(())
-}
-
-fn run_examples_in_docs() -> Result<()> {
-    run(&mut cargo("test --quiet --doc --workspace --all-features"))
-}
+use anyhow::{Context, Result, ensure};
+use leasehold_testbed::tools;
 
 /// The path that it was started by. A build may have replaced the file since.
-fn this_program() -> Result<PathBuf> {
+pub fn this_program() -> Result<PathBuf> {
     Ok(env::current_exe()?.with_file_name("xtask"))
 }
 
 /// Reports every failure, not only the first.
-fn all(results: impl Iterator<Item = Result<()>>) -> Result<()> {
+pub fn all(results: impl Iterator<Item = Result<()>>) -> Result<()> {
     let failures = Vec::from_iter(results.filter_map(Result::err).map(|error| error.to_string()));
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
@@ -93,7 +55,7 @@ fn inline_script(page: &str) -> Result<PathBuf> {
 }
 
 /// Runs `npm ci` beside each lock file that has changed since it was last run there.
-fn install_packages() -> Result<()> {
+pub fn install_packages() -> Result<()> {
     for lock in find(Path::new("."), &["package-lock.json"])? {
         let installed = lock.with_file_name("node_modules/.installed-lock.json");
         if fs::read(&installed).ok() != Some(fs::read(&lock)?) {

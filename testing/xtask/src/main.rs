@@ -9,6 +9,7 @@ mod lane;
 mod release;
 mod schema;
 mod soak;
+mod suite;
 
 use clap::Parser;
 
@@ -16,11 +17,7 @@ use clap::Parser;
 #[command(bin_name = "cargo xtask")]
 enum Task {
     /// Install what is missing, then run the linters and every test
-    Test {
-        /// Skip the linters and pass these to nextest, as in `cargo xtask test faults::`
-        #[arg(allow_hyphen_values = true)]
-        nextest: Vec<String>,
-    },
+    Test(suite::Arguments),
     /// Run one test on its cores. `test` has nextest call this
     #[command(hide = true, disable_help_flag = true)]
     Lane {
@@ -59,7 +56,7 @@ fn main() -> anyhow::Result<()> {
     }
     match task {
         Task::Lane { test } => lane::run(&test),
-        Task::Test { nextest } => checks::test(&nextest),
+        Task::Test(test) => test.run(),
         Task::Lint => checks::lint(),
         Task::Release => release::build(),
         Task::Schema => schema::generate(),
