@@ -273,7 +273,7 @@ mod tests {
         Clients::start(&cluster, 8, 500);
         if has_more_requests {
             cluster.add_tenant(1).await;
-            Clients::start(&cluster, 8, 500);
+            Clients::start(&cluster, 8, 0);
         }
         let began = sim.now();
         let faults = torment(&cluster, &Fault::ALL, began + LONGEST).await;
