@@ -8,7 +8,12 @@ use leasehold_assets::Routed;
 use leasehold_timing::{Caller, Phase};
 
 use crate::{
-    Ingress, admission::Lane, client::ray_of, listener::Place, refusal::Refusal, resolve::Target,
+    Ingress,
+    admission::{Lane, wait_for_arrears},
+    client::ray_of,
+    listener::Place,
+    refusal::Refusal,
+    resolve::Target,
     routing::Rate,
 };
 
@@ -45,6 +50,8 @@ impl Ingress {
         request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
         let lane = Lane::of(function, request.uri().path());
+        leasehold_timing::enter(Phase::Door);
+        let _expected = wait_for_arrears(&self.runtimes, version, &request).await?;
         let run = pin!(async {
             leasehold_timing::enter(Phase::Starting);
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
@@ -79,7 +86,6 @@ impl Ingress {
                 }
             })
         });
-        leasehold_timing::enter(Phase::Door);
         if let Some(start) = self.runtimes.replacement(function, version).filter(|_| depth == 0) {
             Box::pin(self.admission.wait_for(start)).await;
         }

@@ -52,6 +52,7 @@ impl Ingress {
         if hops_left(request.headers()) == Some(0) || target.depth >= MOST_FUNCTIONS {
             return Way::Answered(Refusal::Loop.into_response());
         }
+        request.extensions_mut().insert(crate::admission::FromFunction);
         Way::Answered(self.run_here(&target, request).await.into_response())
     }
 

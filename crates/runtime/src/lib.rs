@@ -58,7 +58,7 @@ pub use nesting::Hop;
 pub use options::Options;
 pub use orders::{Answer, ListedSocket, Look, Order, SocketList, Stopped};
 pub use output::{Cause, Collector, Event, Point, Report};
-pub use pool::{Booking, Claim, HostStart, Mark, Purpose, Runner, Seat};
+pub use pool::{Booking, Claim, Expected, HostStart, Mark, Purpose, Runner, Seat};
 pub use process::{ObjectHost, Process};
 pub use relay::CfBlob;
 pub use runtimes::{Runtimes, StartError};

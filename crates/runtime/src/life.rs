@@ -301,6 +301,11 @@ impl Life {
         }
     }
 
+    /// It is measured afresh, and leaves room for the requests that are on their way.
+    pub fn is_near_memory_limit(&self) -> bool {
+        self.child.private_bytes() > self.limits.memory_bytes * 3 / 5
+    }
+
     /// How many requests, calls and socket messages it has been given.
     pub fn arrivals(&self) -> u64 {
         self.requests.load(Relaxed) + self.events.0.load(Relaxed)

@@ -17,11 +17,19 @@ let unfinished = 0;
 let hasBegunAny = false;
 /** False in an isolate that workerd has put in place of one that ran out of memory. That counts nothing. */
 let seesAll = false;
-/** @type {{ failed?: (error: unknown) => void }} A module has its log told of work that fails. */
+/**
+ * A module has its log told of work that fails, and its work put down to its requests.
+ * @type {{ failed?: (error: unknown) => void, began?: () => (() => void) | undefined, report?: () => string }}
+ */
 const hearers = {};
 
 const finish = () => void unfinished--;
-const begin = () => (unfinished++, finish);
+
+function begin() {
+  unfinished++;
+  const end = hearers.began?.();
+  return end ? () => (finish(), end()) : finish;
+}
 
 /** @param {Parameters<typeof keepThrough>[0]} holder */
 export function watchWaitUntil(holder) {
@@ -52,6 +60,7 @@ export function answer({ url }, context) {
   }
   if (url === `${QUESTION}left`) noteClientLeft();
   if (url === `${QUESTION}begin` || url === `${QUESTION}left`) return new Answer(null, { status: 204 });
+  if (url === `${QUESTION}arrears`) return new Answer(hearers.report?.() ?? "[]");
   if (url !== QUESTION) return undefined;
   // The timer lets the handlers of clients that have just left run first.
   const status = () => (seesAll && unfinished === 0 ? 204 : 409);

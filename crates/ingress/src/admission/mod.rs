@@ -16,8 +16,8 @@ use std::{
 };
 
 use axum::response::Response;
-use leasehold_model::{FunctionId, TenantId, catalog::Tenant};
-use leasehold_runtime::Runtimes;
+use leasehold_model::{FunctionId, TenantId, VersionId, catalog::Tenant};
+use leasehold_runtime::{Expected, Request, Runtimes};
 use leasehold_turns::{MOST_WAITING, Queue, SHORT_WAIT, Turn};
 use parking_lot::Mutex;
 use throttle::Throttle;
@@ -58,6 +58,27 @@ pub(crate) struct Lane(FunctionId, u8);
 impl Lane {
     pub fn of(function: FunctionId, path: &str) -> Self {
         Self(function, xxh3_64(path.split('/').nth(1).unwrap_or_default().as_bytes()) as u8)
+    }
+}
+
+/// Marks a request that a function has made. That may have answered its own client already.
+#[derive(Clone, Copy)]
+pub(crate) struct FromFunction;
+
+/// Keeps a visitor waiting while requests like it have left more work than can soon be done. It has no turn meanwhile,
+/// since that work may be waiting for another request. Keep the result until the answer.
+pub(crate) fn wait_for_arrears<'a>(
+    runtimes: &'a Runtimes,
+    version: VersionId,
+    request: &'a Request,
+) -> impl Future<Output = Result<Expected, Refusal>> + Send + 'a {
+    let (method, url) = (request.method(), request.uri());
+    let is_visitor = request.extensions().get::<FromFunction>().is_none();
+    async move {
+        match is_visitor {
+            true => runtimes.wait_for_arrears(version, method, url, LONGEST_WAIT).await.ok_or(OVERLOADED),
+            false => Ok(Expected::default()),
+        }
     }
 }
 

@@ -117,10 +117,13 @@ impl Runtimes {
     }
 }
 
+pub(super) fn question(path: &str) -> crate::Request {
+    let question = http::Request::get(format!("http://{AFTERWORK_HOST}/{path}")).header(HOST, AFTERWORK_HOST);
+    question.body(Body::empty()).expect("the address is valid")
+}
+
 async fn has_none(life: &Life, path: &str) -> bool {
     let Some(socket) = life.afterwork_socket.get() else { return false };
-    let question = http::Request::get(format!("http://{AFTERWORK_HOST}/{path}")).header(HOST, AFTERWORK_HOST);
-    let question = question.body(Body::empty()).expect("the address is valid");
-    let answer = Connections::new(socket.clone()).send(question).await;
+    let answer = Connections::new(socket.clone()).send(question(path)).await;
     answer.is_ok_and(|(answer, _)| answer.status() == StatusCode::NO_CONTENT)
 }

@@ -12,9 +12,11 @@
 //! | `start` | When a start has its memory and its turn |
 //! | `ledger`, `budget`, `memory` | What memory is in use, and who gives way |
 //! | `notice` | How a process with objects is asked to |
+//! | `arrears` | Which requests wait for the work that earlier ones have left |
 //! | `delay` | How long work is waiting for cores and processes |
 
 mod afterwork;
+mod arrears;
 mod budget;
 mod crew;
 mod delay;
@@ -33,6 +35,7 @@ use std::{
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 
+pub use arrears::Expected;
 pub use budget::Mark;
 use leasehold_model::{TenantId, VersionId, catalog::Tenant};
 pub use ledger::Claim;
@@ -44,7 +47,7 @@ pub use start::HostStart;
 use tokio::sync::Notify;
 
 pub(crate) use self::afterwork::Afterwork;
-use self::{crew::Crew, delay::Delays, ledger::Ledger, memory::CrowdedOut};
+use self::{arrears::Entrance, crew::Crew, delay::Delays, ledger::Ledger, memory::CrowdedOut};
 use crate::{Gate, RunError, Versions, config::Role, launcher::Launcher};
 
 type Key = (VersionId, Role);
@@ -62,6 +65,7 @@ pub(crate) struct Pool {
     extras: Mutex<HashMap<TenantId, usize>>,
     ledger: Arc<Mutex<Ledger>>,
     delays: Arc<Delays>,
+    entrance: Entrance,
     made_room: Notify,
     gave_notice: Notify,
     /// Versions that are in use and have no process for lack of room, and whether it is for their objects.
@@ -73,6 +77,7 @@ impl Pool {
         Arc::new(Self {
             ledger: Arc::new(Mutex::new(Ledger::new(launcher.options.memory_budget_bytes))),
             delays: Delays::start(&launcher),
+            entrance: Entrance::default(),
             launcher,
             versions,
             short_of_room: Notify::new(),

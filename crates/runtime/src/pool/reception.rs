@@ -10,7 +10,10 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::afterwork::{AFTERWORK_TIME, Afterwork, Departures};
+use super::{
+    afterwork::{AFTERWORK_TIME, Afterwork, Departures},
+    arrears::Arrears,
+};
 use crate::{Process, RunError, farewell::Farewell, life::Life};
 
 /// A process with this many requests in flight gets no more. They are WebSockets, as a rule, and each
@@ -24,6 +27,7 @@ pub(super) struct Reception {
     process: Process,
     last_ended: Mutex<Instant>,
     afterwork: Afterwork,
+    pub arrears: Arc<Arrears>,
     departures: Departures,
     /// How many of the requests in flight have been answered, and stay open as WebSockets.
     sockets: AtomicU32,
@@ -84,6 +88,7 @@ impl Reception {
         // A moment for the requests that it was started for to take their bookings.
         let last_ended = Mutex::new(Instant::now() + Duration::from_secs(1));
         Ok(Arc::new(Self {
+            arrears: Arrears::new(process.life().clone()),
             process,
             last_ended,
             afterwork,

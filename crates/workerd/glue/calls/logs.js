@@ -31,6 +31,16 @@ export function describeObjectsWith(read) {
   runningObject = read;
 }
 
+export const runningEvent = () => context.getStore();
+
+/** @type {((request: Request) => void) | undefined} */
+let hearAnswer;
+
+/** @param {typeof hearAnswer} hear Is told when a `fetch` handler has given its answer. */
+export function hearAnswersWith(hear) {
+  hearAnswer = hear;
+}
+
 /** @type {Tracing | undefined} Set if the process exports spans. */
 let spans;
 
@@ -157,9 +167,9 @@ export function logged(handler, event, call) {
     end(error);
     throw error;
   }
-  const succeed = handler === "fetch" ? undefined : () => end();
+  const succeed = handler === "fetch" ? () => hearAnswer?.(event) : () => end();
   if (result instanceof NativePromise && getPrototypeOf(result) === NativePromise.prototype) void then(result, succeed, end);
-  else succeed?.();
+  else succeed();
   return result;
 }
 

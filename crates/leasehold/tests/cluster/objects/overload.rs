@@ -1,11 +1,12 @@
 //! More objects than fit in memory, and more calls than an object can serve.
 
+mod afterwork;
 mod reclaiming;
 
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{future::join_all, stream};
-use leasehold_testbed::{Dev, Launch, Process, Reply, expected_failure};
+use leasehold_testbed::{Dev, Launch, Process, Reply};
 use reqwest::Method;
 use tokio::time::sleep;
 
@@ -89,79 +90,4 @@ async fn calls_whose_callers_have_left_are_not_started() {
         let started = app.get_when_served("/count/0/1").await.json()[0].as_u64().unwrap() - before;
         assert!(answered < 100 && started <= answered + 40, "{method} via {node}: {answered} of {started}");
     }
-}
-
-/// Each request leaves 20 calls to `waitUntil`, and is answered far sooner than they can be made.
-async fn leave_calls(app: &App, requests: usize, method: &str, rows: u32) {
-    call(app, "/count/0/20").await;
-    let path = format!("/{method}/0/20/{rows}");
-    let requests = stream::iter(0..requests).map(|_| app.get(&path)).buffer_unordered(8);
-    let statuses: Vec<u16> = requests.map(|reply| reply.status.as_u16()).collect().await;
-    assert!(statuses.iter().all(|status| [200, 503].contains(status)), "{statuses:?}");
-}
-
-#[tokio::test]
-async fn a_crowd_whose_work_follows_its_answers_is_kept_at_the_door() {
-    let cluster = Dev::nodes(1).start().await;
-    let app = cluster.deploy(carts("carts")).await;
-    leave_calls(&app, 250, "computeLater", 20_000).await;
-    let most_owed = call(&app, "/mostOwed").await.as_u64().unwrap();
-    let is_bounded = async { assert!(most_owed < 1500, "{most_owed} calls were owed at once") };
-    expected_failure("calls were owed at once", is_bounded).await;
-}
-
-/// They are more than may wait for one object.
-#[tokio::test]
-async fn every_call_behind_a_crowds_answers_is_made() {
-    let cluster = Dev::nodes(1).start().await;
-    let app = cluster.deploy(carts("carts")).await;
-    leave_calls(&app, 600, "pileLater", 50_000).await;
-    let are_made = eventually("every call is made", async || {
-        let lost = call(&app, "/lost").await;
-        assert!(lost == 0, "{lost} calls behind a 200 have failed");
-        (call(&app, "/owed").await == 0).then_some(())
-    });
-    expected_failure("calls behind a 200 have failed", are_made).await;
-}
-
-#[tokio::test]
-async fn one_request_that_leaves_thousands_of_calls_keeps_nobody_out() {
-    let cluster = Dev::nodes(1).start().await;
-    let app = cluster.deploy(carts("carts")).await;
-    call(&app, "/pileLater/0/2500/50000").await;
-    let owed = async || call(&app, "/owed").await.as_u64().unwrap();
-    eventually("the object is at work", async || (owed().await < 2450).then_some(())).await;
-    for _ in 0..20 {
-        assert!(owed().await > 1000, "a request waited for the pile to shrink");
-    }
-}
-
-/// Each request's work holds 1 MB while it waits.
-#[tokio::test]
-async fn a_crowd_whose_work_only_waits_is_kept_at_the_door() {
-    let code = "let waiting = 0;
-    async function wait(bytes) {
-        waiting++;
-        await scheduler.wait(25000);
-        return bytes.length;
-    }
-    export default { fetch(request, env, ctx) {
-        ctx.waitUntil(wait(new Uint8Array(1 << 20).fill(1)));
-        return Response.json(waiting);
-    } }";
-    let cluster = Dev::nodes(1).start().await;
-    let app = cluster.deploy(Script::new("waits", code)).await;
-    let crowd = async {
-        let mut most = 0;
-        for _ in 0..5000 {
-            let reply = app.get("/").await;
-            if reply.status == 503 {
-                return;
-            }
-            let waiting = if reply.status == 200 { reply.json().as_u64().unwrap() } else { 0 };
-            assert!(waiting > most, "the work of {most} requests was lost with its process");
-            most = waiting;
-        }
-    };
-    expected_failure("was lost with its process", crowd).await;
 }

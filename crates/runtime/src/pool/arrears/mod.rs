@@ -1,0 +1,203 @@
+//! Keeps out the requests that would add to work which can't be finished, and no others.
+//!
+//! A request that has been answered can no longer be refused, so its `waitUntil` work has to be bounded before it runs.
+//! `glue/calls/arrears.js` says which requests are still at work, and how many calls they wait for. New requests *of the
+//! same kind* then wait their turn. Any other may be the callback that this work needs.
+//!
+//! journal/work-behind-answers.md has the reasons.
+
+mod kinds;
+mod rules;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use axum::body::Body;
+use http::{Method, Uri};
+use leasehold_model::{TenantId, VersionId};
+use leasehold_turns::Queue;
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+
+use self::{
+    kinds::{Kind, Words},
+    rules::{Row, Rules, STEP, Verdict},
+};
+use super::{Pool, afterwork::question};
+use crate::{ProcessId, Runtimes, config::Role, connections::Connections, life::Life};
+
+/// A process is asked after this many requests while it has work left, and after 16 times as many at the latest.
+const ASKED_EVERY: u64 = 8;
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(10);
+const LONGEST_REPORT: usize = 256 << 10;
+
+/// The node's part.
+pub(super) struct Entrance {
+    /// The first of each kind has its turn, and waits for room. The rest wait as at any door.
+    waiters: Queue<(ProcessId, Kind), ()>,
+    /// For each tenant, the longest that a call has lately waited to start, and when it started.
+    late_starts: Mutex<HashMap<TenantId, (Duration, Instant)>>,
+}
+
+impl Default for Entrance {
+    fn default() -> Self {
+        Self { waiters: Queue::new(1), late_starts: Mutex::default() }
+    }
+}
+
+/// One process's part.
+pub(super) struct Arrears {
+    life: Arc<Life>,
+    state: Mutex<State>,
+    heard: Notify,
+    connections: Option<Connections>,
+}
+
+struct State {
+    rules: Rules,
+    /// How many requests the process had been given when it was last asked.
+    asked_after: u64,
+    is_asking: bool,
+}
+
+/// Counts a request as one whose work is still to come. Keep it until the answer.
+#[derive(Default)]
+pub struct Expected(Vec<Arc<()>>);
+
+impl Arrears {
+    pub fn new(life: Arc<Life>) -> Arc<Self> {
+        let state = Mutex::new(State { rules: Rules::new(Instant::now()), asked_after: 0, is_asking: false });
+        let connections = life.afterwork_socket.get().cloned().map(Connections::new);
+        Arc::new(Self { life, state, heard: Notify::new(), connections })
+    }
+
+    fn arrive(self: &Arc<Self>, pool: &Arc<Pool>, words: impl Fn() -> Words) -> Verdict {
+        let mut state = self.state.lock();
+        let verdict =
+            if state.rules.has_lines() { state.rules.arrive(&words()) } else { Verdict::Pass(None) };
+        if !state.is_asking && self.is_due(&state) {
+            state.is_asking = true;
+            leasehold_tasks::spawn(self.clone().keep_asking(pool.clone()));
+        }
+        verdict
+    }
+
+    /// A crowd can keep a process from saying that it has begun to use `waitUntil`, so all are asked now and then.
+    fn is_due(&self, state: &State) -> bool {
+        let is_suspect = state.rules.has_lines() || self.life.has_afterwork.load(Relaxed);
+        let every =
+            if is_suspect { ASKED_EVERY } else { state.asked_after.clamp(ASKED_EVERY, 16 * ASKED_EVERY) };
+        state.rules.has_waiters() || self.life.requests.load(Relaxed) >= state.asked_after + every
+    }
+
+    async fn keep_asking(self: Arc<Self>, pool: Arc<Pool>) {
+        loop {
+            {
+                let mut state = self.state.lock();
+                state.is_asking = self.is_due(&state);
+                if !state.is_asking {
+                    return;
+                }
+                state.asked_after = self.life.requests.load(Relaxed);
+                state.rules.ask();
+            }
+            // A process that doesn't say, or has ended, keeps nobody out.
+            let rows = self.ask().await.unwrap_or_default();
+            let queued = pool.queued(self.life.version.tenant);
+            self.state.lock().rules.hear(rows, queued, || self.life.is_near_memory_limit(), Instant::now());
+            self.heard.notify_waiters();
+            sleep(BETWEEN_QUESTIONS).await;
+        }
+    }
+
+    async fn ask(&self) -> Option<Vec<Row>> {
+        let connections = self.connections.as_ref()?;
+        let (answer, connection) = connections.send(question("arrears")).await.ok()?;
+        let rows = axum::body::to_bytes(Body::new(answer.into_body()), LONGEST_REPORT).await.ok()?;
+        connections.keep(connection);
+        serde_json::from_slice(&rows).ok()
+    }
+
+    /// `None` is a refusal.
+    async fn wait(
+        self: &Arc<Self>,
+        pool: &Arc<Pool>,
+        kind: Kind,
+        words: Words,
+        most: Duration,
+    ) -> Option<Option<Arc<()>>> {
+        let began = Instant::now();
+        let waiters = &pool.entrance.waiters;
+        let mut turn = waiters.enter(((self.life.id, kind), ()), usize::MAX, |waited| waited > most).await?;
+        let mut _waiting;
+        loop {
+            let heard = self.heard.notified();
+            match self.arrive(pool, || words) {
+                Verdict::Wait(_, waiting) => _waiting = waiting,
+                Verdict::Pass(open) => {
+                    turn.step_aside();
+                    return Some(open);
+                }
+            }
+            timeout(most.checked_sub(began.elapsed())?, heard).await.ok()?;
+        }
+    }
+}
+
+impl Pool {
+    /// How long the tenant's work has lately waited for a process: here, or as a call on its way to an object anywhere.
+    fn queued(&self, tenant: TenantId) -> Duration {
+        let mut late_starts = self.entrance.late_starts.lock();
+        late_starts.retain(|_, (_, started)| started.elapsed() < 8 * STEP);
+        let late = late_starts.get(&tenant).map_or(Duration::ZERO, |(waited, _)| *waited);
+        late.max(self.delays.worst_of(tenant))
+    }
+}
+
+impl Runtimes {
+    /// Waits, for up to `most`, while requests like this one have left more work than can soon be done. `None` is a refusal.
+    pub async fn wait_for_arrears(
+        &self,
+        version: VersionId,
+        method: &Method,
+        url: &Uri,
+        most: Duration,
+    ) -> Option<Expected> {
+        let words = || Words::new(method.as_str(), url.path_and_query().map_or("", |it| it.as_str()));
+        let traced = self.pool.is_traced(version).await;
+        let role = Role::Requests { traced, depth: 0, runner: None, for_objects: false };
+        let all = self.pool.known_crew((version, role)).map_or(Vec::new(), |crew| {
+            crew.lock().serving().map(|reception| reception.arrears.clone()).collect()
+        });
+        let (mut expected, began) = (Expected::default(), Instant::now());
+        for arrears in all {
+            expected.0.extend(match arrears.arrive(&self.pool, words) {
+                Verdict::Pass(open) => open,
+                Verdict::Wait(kind, _waiting) => {
+                    metrics::counter!("leasehold_requests_held_for_afterwork_total").increment(1);
+                    Box::pin(arrears.wait(&self.pool, kind, words(), most.saturating_sub(began.elapsed())))
+                        .await?
+                }
+            });
+        }
+        Some(expected)
+    }
+
+    /// Says how long a call of the tenant's has waited for an object to start it. Calls that never start say nothing,
+    /// since they may be waiting for the store.
+    pub fn note_start(&self, tenant: TenantId, waited: Duration) {
+        if waited >= STEP {
+            let (now, mut late_starts) = (Instant::now(), self.pool.entrance.late_starts.lock());
+            let last = late_starts.entry(tenant).or_insert((waited, now));
+            if waited > last.0 || now - last.1 > STEP {
+                *last = (waited, now);
+            }
+        }
+    }
+}
