@@ -29,7 +29,7 @@ impl Fleet<'_> {
             let is_short = |node: &&&Node| {
                 shards(node) < mean * if filling.contains(&node.incarnation) { 1.0 } else { FEW }
                     && self.tallies[&node.incarnation].busy() <= level.max(IDLE)
-                    && !self.usages.is_cramped(node.incarnation)
+                    && !self.is_strained(node.incarnation)
                     // A new node in a full cluster is busy with the requests that enter there, but has shed nothing.
                     && (shards(node) == 0.0 || !self.usages.was_busy(node.incarnation))
             };

@@ -140,7 +140,9 @@ impl Fleet<'_> {
         let pieces =
             (cpu / (PIECE * most_cores)).ceil().min(1.0 + (divisible / (PIECE * most_cores)).round());
         let for_cpu = if cpu / most_cores > HOT_GROUP { pieces as usize } else { 1 };
-        let parts = parts.max(sharers).max(for_cpu).clamp(1, pool.len().min(shards.len()));
+        let prompt = pool.iter().filter(|node| !self.delayed.contains(node)).count();
+        let parts = parts.max(for_cpu).min(if prompt > 0 { prompt } else { pool.len() });
+        let parts = parts.max(sharers).clamp(1, pool.len().min(shards.len()));
 
         let share =
             (self.map.homes.len() as u32 * GroupId::SHARDS) as f32 / self.fit.len().max(pool.len()) as f32;
@@ -150,8 +152,8 @@ impl Fleet<'_> {
             let is_holder = holders.contains(node);
             // A group that is too narrow needs new nodes, and any other is best kept to those that it has.
             let is_unwanted = if missing > 0 { is_holder } else { !is_holder };
-            let needs =
-                (missing > 0 && is_holder, self.usages.is_cramped(*node), tally.needed_with(cpu) > HOT);
+            let strains = (self.usages.is_cramped(*node), self.delayed.contains(node));
+            let needs = (missing > 0 && is_holder, strains, tally.needed_with(cpu) > HOT);
             let wait = tally.arriving / tally.cores / TAKE_UP_SECONDS;
             let crowding = tally.crowding(cpu, (shards.len() / parts) as u32) + wait;
             // With no room, a warm node or a holder is no better than any other.

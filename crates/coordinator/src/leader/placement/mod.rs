@@ -158,6 +158,8 @@ pub(super) struct Fleet<'a> {
     fit: Vec<&'a Node>,
     /// Those that are given shards only if no other may take them.
     last_resorts: Vec<&'a Node>,
+    /// Work waits on them, though they may look idle. They get shards only if no better node may take them.
+    delayed: BTreeSet<Incarnation>,
     /// Their peers may turn out not to reach them.
     unreached: BTreeSet<Incarnation>,
     /// The nodes whose logs no other may read.
@@ -185,7 +187,10 @@ impl<'a> Fleet<'a> {
         let (tallies, holders, moves) = (map.nodes.keys().map(tally).collect(), BTreeMap::new(), Vec::new());
         let live = map.live_nodes().map(|node| node.incarnation);
         let irreplaceable = live.filter(|node| !map.is_replaceable(*node)).collect();
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        map.serving_nodes().for_each(|node| regions.entry(&node.region).or_default().push(node.incarnation));
         let mut fleet = Self {
+            delayed: regions.values().flat_map(|nodes| usages.delayed(nodes)).collect(),
             now,
             map,
             weights,
@@ -338,10 +343,15 @@ impl<'a> Fleet<'a> {
         !tally.is_releasing && !tally.is_receiving && !self.usages.is_resting(self.now, node)
     }
 
+    /// Whether it is short of memory or of time, and so takes no shards that could stay where they are.
+    fn is_strained(&self, node: Incarnation) -> bool {
+        self.usages.is_cramped(node) || self.delayed.contains(&node)
+    }
+
     /// The nodes that a group's shards may go to now, when they don't have to go anywhere.
     fn takers(&self, group: GroupId) -> Vec<Incarnation> {
         let mut takers = self.allowed(group, &self.fit, false);
-        takers.retain(|node| self.is_still(*node) && !self.usages.is_cramped(*node));
+        takers.retain(|node| self.is_still(*node) && !self.is_strained(*node));
         takers
     }
 

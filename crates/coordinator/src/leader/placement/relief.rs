@@ -28,7 +28,7 @@ impl Fleet<'_> {
         let need = |parts: usize| whole / (parts as f32).sqrt();
         let cpu = |parts: usize| self.share(donor, group).need() / parts as f32;
         let mut rooms = self.pool(group);
-        rooms.retain(|node| !self.tallies[node].is_receiving && !self.usages.is_cramped(*node));
+        rooms.retain(|node| !self.tallies[node].is_receiving && !self.is_strained(*node));
         rooms.sort_by(|a, b| self.spare_mb(*b).total_cmp(&self.spare_mb(*a)));
         let best = self.spare_mb(*rooms.first()?);
         let parts = [1, 2, 4]

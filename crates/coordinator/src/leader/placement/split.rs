@@ -71,7 +71,7 @@ impl Fleet<'_> {
             let donors = Vec::from_iter(crowded.map(|it| it.node));
             if !donors.is_empty() {
                 let mut takers = self.allowed(group, &self.fit, false);
-                takers.retain(|node| !self.usages.is_cramped(*node) && !self.unreached.contains(node));
+                takers.retain(|node| !self.is_strained(*node) && !self.unreached.contains(node));
                 self.spread(group, &donors, takers, level);
             }
         }

@@ -25,6 +25,8 @@ pub(super) struct Traffic {
     dice: u64,
     roughness: Option<Roughness>,
     machine_busy: f32,
+    /// The nodes whose hosts take their cores.
+    slow: Vec<Incarnation>,
 }
 
 /// What real machines add to the reports.
@@ -54,7 +56,15 @@ impl Roughness {
 impl Traffic {
     fn none() -> Self {
         let rates = BTreeMap::new();
-        Self { cores: 4.0, rates, relative_cost: 1.0, dice: 1, roughness: None, machine_busy: 0.0 }
+        Self {
+            cores: 4.0,
+            rates,
+            relative_cost: 1.0,
+            dice: 1,
+            roughness: None,
+            machine_busy: 0.0,
+            slow: Vec::new(),
+        }
     }
 
     /// A hundred functions a node under Zipf 0.99, dealt to the groups at random.
@@ -104,6 +114,8 @@ impl Traffic {
             let (mut load, mut measured) = measures.remove(&node).unwrap_or_default();
             (measured.cores, measured.memory_budget_mb) = (self.cores, 8192.0);
             measured.machine_busy = self.machine_busy;
+            let is_high = self.slow.contains(&node);
+            measured.delay = leasehold_model::Delay { micros: if is_high { 25_000 } else { 2000 }, is_high };
             (measured.own_cpu, measured.stateless_cpu) =
                 (measured.own_cpu + entry / nodes, stateless / nodes);
             load.usage.measured = Some(measured);
@@ -180,6 +192,35 @@ fn an_on_sale_spreads_within_seconds_over_the_nodes_that_it_needs() {
         assert!(world.asked()[2] < 0.85, "{:?}", world.asked());
         world.settle(30.0);
         assert!(widths.contains(&world.owners(GroupId(0)).len()), "{}", world.owners(GroupId(0)).len());
+    }
+}
+
+/// Five nodes have the groups, and a sixth joins. The last `slow` of them are delayed.
+fn with_a_slow_newcomer(slow: u64) -> World {
+    let mut world = World::with_tenants(5, 18);
+    world.traffic = Some(Traffic { slow: (6 - slow..6).map(World::nth).collect(), ..Traffic::none() });
+    world.run(2.0);
+    world.join("a", 1);
+    world.run(1.5);
+    world
+}
+
+#[test]
+fn a_delayed_node_is_given_no_shards_unless_most_of_its_region_is_delayed_too() {
+    for (slow, is_passed_over) in [(1, true), (2, true), (4, false)] {
+        let (mut world, newcomer) = (with_a_slow_newcomer(slow), World::nth(5));
+        let shards = |world: &World| {
+            let coming = world.map().runs().filter(|(_, it)| it.leaving && it.heir == Some(newcomer));
+            world.shards_of(newcomer) + coming.map(|(span, _)| span.count()).sum::<u32>()
+        };
+        let before = shards(&world);
+        (0..6).for_each(|_| _ = world.add_tenant(None));
+        world.actor(0).is_heard = false;
+        world.run(10.0);
+        world.traffic.as_mut().unwrap().rates.insert(GroupId(1), vec![1200.0; 2]);
+        world.run(30.0);
+        assert!(world.map().runs().all(|(_, it)| it.owner.is_some()) && world.owners(GroupId(1)).len() > 1);
+        assert_eq!(shards(&world) == before, is_passed_over, "with {slow} slow");
     }
 }
 
