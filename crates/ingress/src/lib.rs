@@ -15,7 +15,6 @@ mod limits;
 mod listener;
 mod location;
 mod own_hosts;
-mod processors;
 mod refusal;
 mod resolve;
 mod routing;
@@ -42,7 +41,6 @@ use leasehold_streams::Counted;
 use leasehold_timing::Timer;
 pub use listener::{Connection, Listeners};
 pub use location::{DatabaseError, Locator, SiteField};
-pub use processors::Processors;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 

@@ -1,8 +1,8 @@
 //! Sheds excess load at the door, before any handler runs.
 //!
 //! Requests take [turns](leasehold_turns) on the node that runs them. Many at once are no sign of overload: they may be
-//! waiting on a slow upstream, or on objects that are failing over. So there are few turns only while the node's processors
-//! are full. The node is one process among its runtimes, and with more inside them it could not read requests fast enough to refuse them.
+//! waiting on a slow upstream, or on objects that are failing over. So there are few turns only while work is waiting for
+//! the node's cores. The node is one process among its runtimes, and with more inside them it could not read requests fast enough to refuse them.
 
 mod throttle;
 
@@ -16,7 +16,7 @@ use std::{
 };
 
 use axum::response::Response;
-use leasehold_model::{FunctionId, TenantId, VersionId, catalog::Tenant};
+use leasehold_model::{Delay, FunctionId, TenantId, VersionId, catalog::Tenant};
 use leasehold_runtime::{Expected, Request, Runtimes};
 use leasehold_turns::{MOST_WAITING, Queue, SHORT_WAIT, Turn};
 use parking_lot::Mutex;
@@ -27,16 +27,16 @@ use tokio::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{processors::Processors, refusal::Refusal, unsent::Unsent};
+use crate::{refusal::Refusal, unsent::Unsent};
 
 const TICK: Duration = Duration::from_millis(100);
-/// For each core: the turns while the processors stay full, and while they have long been free.
+/// For each core: the turns while the node stays delayed, and while it has long been prompt.
 const LEAST_TURNS: usize = 24;
 const USUAL_TURNS: usize = 96;
 /// How long a slow request keeps its turn. `turns / hold` requests a second get in however slow they are,
 /// so the hold is longer when slowness is likely to be overload.
 const HOLD: Duration = Duration::from_millis(250);
-/// While the processors are full it goes by the tenant's [weight](Runtimes::weight), since requests that only wait free no CPU by being kept out.
+/// On a delayed node it goes by the tenant's [weight](Runtimes::weight), since requests that only wait free no CPU by being kept out.
 const LEAST_HOLD: Duration = Duration::from_millis(50);
 const MOST_HOLD: Duration = Duration::from_secs(1);
 /// About the weight of a tenant that fills a node. The node itself takes the rest.
@@ -84,7 +84,7 @@ pub(crate) fn wait_for_arrears<'a>(
 
 struct Shared {
     queue: Queue<TenantId, Lane>,
-    are_processors_full: AtomicBool,
+    is_delayed: AtomicBool,
     throttle: Mutex<Throttle>,
     /// Whether the throttle knows of any function.
     is_shedding: AtomicBool,
@@ -95,8 +95,8 @@ struct Shared {
 
 pub(crate) struct Admission(Arc<Shared>);
 
-fn next_turns(turns: usize, cores: usize, are_processors_full: bool, running: usize) -> usize {
-    match are_processors_full {
+fn next_turns(turns: usize, cores: usize, is_delayed: bool, running: usize) -> usize {
+    match is_delayed {
         true => (turns * 3 / 4).max(LEAST_TURNS * cores),
         false => (turns * 3 / 2).min((USUAL_TURNS * cores).max(2 * running)),
     }
@@ -106,7 +106,7 @@ impl Shared {
     fn new(turns: usize, weight: impl Fn(TenantId) -> f32 + Send + Sync + 'static) -> Arc<Self> {
         Arc::new(Self {
             queue: Queue::new(turns),
-            are_processors_full: false.into(),
+            is_delayed: false.into(),
             throttle: Mutex::default(),
             is_shedding: false.into(),
             room_to_wait: Semaphore::new(2 * MOST_WAITING),
@@ -115,16 +115,16 @@ impl Shared {
     }
 
     fn hold(&self, tenant: TenantId, turn: &Turn<TenantId, Lane>) -> Duration {
-        if !self.are_processors_full.load(Relaxed) {
+        if !self.is_delayed.load(Relaxed) {
             return HOLD;
         }
         let hold = MOST_HOLD.mul_f32((self.weight)(tenant) / FULL_WEIGHT).clamp(LEAST_HOLD, MOST_HOLD);
         if hold > MOST_HOLD / 2 { hold.max(turn.quickest() * SLOW) } else { hold }
     }
 
-    fn adjust(&self, turns: &mut usize, cores: usize, are_processors_full: bool) {
-        self.are_processors_full.store(are_processors_full, Relaxed);
-        *turns = next_turns(*turns, cores, are_processors_full, self.queue.running());
+    fn adjust(&self, turns: &mut usize, cores: usize, is_delayed: bool) {
+        self.is_delayed.store(is_delayed, Relaxed);
+        *turns = next_turns(*turns, cores, is_delayed, self.queue.running());
         self.queue.set_turns(*turns);
     }
 }
@@ -138,13 +138,10 @@ impl Admission {
         let watched = Arc::downgrade(&shared);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
-            let mut processors = Processors::now();
             while let Some(shared) = watched.upgrade() {
-                let Shared { queue, throttle, .. } = &*shared;
-                let are_full =
-                    !queue.is_idle() && processors.were_full(Processors::now(), || runtimes.busy_cores());
-                shared.adjust(&mut turns, cores, are_full);
-                let mut throttle = throttle.lock();
+                // Not `is_high`, which lingers: the turns must grow again as soon as cores fall idle.
+                shared.adjust(&mut turns, cores, runtimes.core_delay().wait() > Delay::TARGET);
+                let mut throttle = shared.throttle.lock();
                 throttle.tick();
                 shared.is_shedding.store(throttle.is_in_use(), Relaxed);
                 runtimes.set_overloaded(throttle.has_crowd());

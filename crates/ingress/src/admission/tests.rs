@@ -9,13 +9,13 @@ const CORES: usize = 4;
 const MS: Duration = Duration::from_millis(1);
 const COMPUTING: u8 = 0;
 
-fn door(are_processors_full: bool, weight: fn(TenantId) -> f32) -> Arc<Admission> {
+fn door(is_delayed: bool, weight: fn(TenantId) -> f32) -> Arc<Admission> {
     let mut turns = USUAL_TURNS * CORES;
     let shared = Shared::new(turns, weight);
     let door = Admission(shared.clone());
     tokio::spawn(async move {
         loop {
-            shared.adjust(&mut turns, CORES, are_processors_full);
+            shared.adjust(&mut turns, CORES, is_delayed);
             sleep(TICK).await;
         }
     });
@@ -55,8 +55,8 @@ fn longest(waits: Vec<Option<Duration>>) -> Duration {
 }
 
 #[test]
-fn turns_are_few_only_while_the_processors_are_full() {
-    let after_a_second = |turns, are_full| (0..10).fold(turns, |it, _| next_turns(it, 4, are_full, it));
+fn turns_are_few_only_while_the_processors_is_delayed() {
+    let after_a_second = |turns, is_delayed| (0..10).fold(turns, |it, _| next_turns(it, 4, is_delayed, it));
     assert_eq!(after_a_second(4 * USUAL_TURNS, true), 4 * LEAST_TURNS);
     assert!(after_a_second(4 * LEAST_TURNS, false) > 5000);
     assert_eq!(next_turns(5000, 4, false, 0), 4 * USUAL_TURNS);

@@ -10,6 +10,7 @@ mod heirs;
 mod machines;
 mod old_code;
 mod ports;
+mod processors;
 mod runtimes;
 mod sales;
 mod services;

@@ -7,10 +7,11 @@ use std::{
 };
 
 use leasehold_control::Measured;
-use leasehold_ingress::Processors;
 use leasehold_model::catalog::Catalog;
 use leasehold_runtime::{Meter, Runtimes};
 use rustix::time::{ClockId, clock_gettime};
+
+use super::processors::Processors;
 
 const MEGABYTE: f32 = (1 << 20) as f32;
 /// The most of a node's cores that count as taken by others. Past that, moving its groups would not help for long.

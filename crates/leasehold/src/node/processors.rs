@@ -1,0 +1,45 @@
+//! How much of the processors that this node may use is taken.
+
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+/// Counters, as of one moment.
+#[derive(Default)]
+pub struct Processors {
+    count: u32,
+    idle_ticks: u64,
+    all_ticks: u64,
+}
+
+impl Processors {
+    /// `/proc/stat` is a few microseconds a processor.
+    pub fn now() -> Self {
+        let mut now = Self::default();
+        let (Ok(stat), Ok(ours)) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None)) else {
+            return now;
+        };
+        for ticks in stat.lines().filter_map(|line| ticks_if_ours(line, &ours)) {
+            now.count += 1;
+            // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
+            now.idle_ticks += ticks.iter().skip(3).take(2).sum::<u64>();
+            now.all_ticks += ticks.iter().take(8).sum::<u64>();
+        }
+        now
+    }
+
+    /// How many of them anyone has kept busy since `before`, the kernel and the machine's host included.
+    pub fn busy_since(&self, before: &Self) -> f64 {
+        f64::from(self.count) * self.busy_share_since(before)
+    }
+
+    pub fn busy_share_since(&self, before: &Self) -> f64 {
+        let all = self.all_ticks.saturating_sub(before.all_ticks);
+        let busy = all.saturating_sub(self.idle_ticks.saturating_sub(before.idle_ticks));
+        busy as f64 / all.max(1) as f64
+    }
+}
+
+fn ticks_if_ours(line: &str, ours: &CpuSet) -> Option<Vec<u64>> {
+    let (number, ticks) = line.strip_prefix("cpu")?.split_once(' ')?;
+    let number = number.parse().ok().filter(|number| *number < CpuSet::MAX_CPU)?;
+    ours.is_set(number).then(|| ticks.split(' ').filter_map(|ticks| ticks.parse().ok()).collect())
+}
