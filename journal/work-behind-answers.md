@@ -1,0 +1,53 @@
+# Bounding the work behind answers
+
+## The problem
+
+A handler answers 200 and leaves its calls to `waitUntil`. The door counted a request only until its answer, so a crowd piled up calls until they were refused as overloaded, or their process was killed.
+[Five earlier forms](bugs/waituntil-crowd-is-never-shed.md) counted a process's calls in the node, and held all of its visitors. They failed in three ways:
+
+1. They refused the callbacks that confirmed work was waiting for, and visitors who left no calls.
+2. They took an outage of the store for a backlog.
+3. The node can't count calls that a busy process has yet to send.
+
+## The design
+
+| Question | Answer | Mends |
+| --- | --- | --- |
+| Who counts? | The glue, as calls are made. Only it knows which request made one, and whether that has been answered | 3 |
+| Who waits? | Requests of the same *kind* as those that owe the calls: the same method, path and query, but for numbers and names | 1 |
+| When? | While that kind owes more calls than a window. The window grows until the tenant's work *queues for a process*, and shrinks while that queue is over a second long | 2 |
+
+The third needs a cause as well as a symptom. Work that has lasted 10 s may be in a queue, which fewer requests would shorten, or may be waiting for a bank. The evidence of a queue is
+[the delay](the-signal-of-delay.md) of the tenant's processes on this node, or a call of the tenant's that an owner *started* late. In an outage calls start at once or never, so they give none.
+The kind's own calls must be as old, or the queue is someone else's.
+
+Work that only waits is bounded by memory alone. Past three fifths of a process's limit, no more requests may be at work than have been before.
+
+## Options
+
+These were weighed on paper.
+
+| Option | Why not |
+| --- | --- |
+| Hold the *answer* until its work has ended | It needs no kinds. But it slows no open crowd, and work may be waiting for what the client does with the answer |
+| Refuse in the glue, before the handler | Its count is exact and needs no question. But it could only refuse, or wait inside the process, where waiters use up the tenant's limit and keep callbacks out |
+| The count in a header of each answer | A `Response` may have unchangeable headers, and a copy is not the same to workerd |
+| Go by the work's age alone, or by its rise | Payments that take 1 to 20 s look like a queue |
+| The door's lanes as kinds | `/api/order` and `/api/webhook` share one |
+| Another process when memory is short | It moves the refusal to the node's budget, where it meets every kind |
+| Report every request's beginning and end | A lost report would leave the node wrong for good. A sample of 64 has no state, and one size |
+
+## What it could break
+
+No invariant: a request that is refused has not run, and nothing is sent twice. The promises at risk are that a burst is served whole, and that stateless functions serve on through an outage.
+Both now cost a pause where a kind's unfinished calls outgrow the window, which starts at 128 and grows by half every 250 ms.
+
+The glue attaches a handler to each call that is unanswered after its request's answer. So workerd doesn't report such a call's failure as an unhandled rejection, if the program neither awaits it nor gives it to `waitUntil`.
+
+## What is left
+
+- A first burst gets in before its cost is known: as many requests as the door admits at once. It is lost only if its calls take over 15 s of one process.
+- A callback of the very same kind as the crowd, as with one `POST /graphql`, waits with it. So does one that itself leaves more calls than the window.
+- Service-worker scripts, and handlers other than the default `fetch`, report nothing. A service that answers at once and has its own `waitUntil` holds none of its caller's visitors.
+- Calls to KV, R2, D1, queues and outside servers count only through memory. Work that fills the JavaScript heap can reach that limit first.
+- An RPC on a service counts until its request's work ends, since the glue doesn't see its result.
