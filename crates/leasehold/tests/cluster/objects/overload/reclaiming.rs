@@ -1,6 +1,6 @@
 //! Memory that does no work is taken back, and a node that has none says so.
 
-use leasehold_testbed::{WebSocket, client};
+use leasehold_testbed::{WebSocket, client, expected_failure};
 
 use super::*;
 
