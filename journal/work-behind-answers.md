@@ -21,7 +21,9 @@ The third needs a cause as well as a symptom. Work that has lasted 10 s may be i
 [the delay](the-signal-of-delay.md) of the tenant's processes on this node, or a call of the tenant's that an owner *started* late. In an outage calls start at once or never, so they give none.
 The kind's own calls must be as old, or the queue is someone else's.
 
-Work that only waits is bounded by memory alone. Past three fifths of a process's limit, no more requests may be at work than have been before.
+Work that only waits is bounded by memory alone: once that is short, no more requests may be at work than have been before. We first took *short* for three fifths of the process's limit, and lost
+the work of 128 requests that each held 1 MB. workerd counts buffers toward the heap, whose limit is a fifth of the process's. The heap's size can't be read, and garbage alone takes many processes that far.
+So growth counts as work's only in the proportion that requests were then adding to the most ever at work, and it is short at half of the heap too.
 
 ## Options
 
@@ -42,12 +44,13 @@ These were weighed on paper.
 No invariant: a request that is refused has not run, and nothing is sent twice. The promises at risk are that a burst is served whole, and that stateless functions serve on through an outage.
 Both now cost a pause where a kind's unfinished calls outgrow the window, which starts at 128 and grows by half every 250 ms.
 
-The glue attaches a handler to each call that is unanswered after its request's answer. So workerd doesn't report such a call's failure as an unhandled rejection, if the program neither awaits it nor gives it to `waitUntil`.
+The glue attaches a handler to each call of a process that has used `waitUntil`. So a call that fails there, and that the program never looks at, is no unhandled rejection.
+We first kept the calls until the answer, and watched only those of requests with work left. That would have kept every result of a long loop in memory.
 
 ## What is left
 
 - A first burst gets in before its cost is known: as many requests as the door admits at once. It is lost only if its calls take over 15 s of one process.
 - A callback of the very same kind as the crowd, as with one `POST /graphql`, waits with it. So does one that itself leaves more calls than the window.
 - Service-worker scripts, and handlers other than the default `fetch`, report nothing. A service that answers at once and has its own `waitUntil` holds none of its caller's visitors.
-- Calls to KV, R2, D1, queues and outside servers count only through memory. Work that fills the JavaScript heap can reach that limit first.
+- Calls to KV, R2, D1, queues and outside servers count only through memory. The heap can still fill first, if each request's work holds under about 250 KB or over 2 MB, or if the crowd grows slowly.
 - An RPC on a service counts until its request's work ends, since the glue doesn't see its result.

@@ -150,6 +150,7 @@ pub(crate) struct Life {
     manner: Mutex<Manner>,
     role: Role,
     limits: Limits,
+    heap_bytes: u64,
     watch: Mutex<Watch>,
 }
 
@@ -210,6 +211,7 @@ impl Life {
             manner: Mutex::default(),
             role,
             limits,
+            heap_bytes: u64::from(role.heap_mb(plan.tenant)) << 20,
             watch: Mutex::default(),
         }
     }
@@ -301,9 +303,14 @@ impl Life {
         }
     }
 
-    /// It is measured afresh, and leaves room for the requests that are on their way.
-    pub fn is_near_memory_limit(&self) -> bool {
-        self.child.private_bytes() > self.limits.memory_bytes * 3 / 5
+    /// Measured afresh.
+    pub fn memory(&self) -> crate::pool::Memory {
+        crate::pool::Memory {
+            bytes: self.child.private_bytes(),
+            requests: self.requests.load(Relaxed),
+            limit_bytes: self.limits.memory_bytes,
+            heap_bytes: self.heap_bytes,
+        }
     }
 
     /// How many requests, calls and socket messages it has been given.

@@ -28,7 +28,7 @@ const BUSY: Duration = Duration::from_millis(4);
 const LENIENCE: Duration = Duration::from_millis(50);
 
 /// What a request may hold outside the heap. A WebSocket that is passed on to an object takes 87 KB.
-const REQUEST_BYTES: u64 = 128 << 10;
+pub(crate) const REQUEST_BYTES: u64 = 128 << 10;
 
 const FROZEN_TICKS: u32 = 6;
 

@@ -4,7 +4,7 @@
 // Only here is it known which request made a call. Nothing is counted until some request has used `waitUntil`.
 
 import { hearAnswersWith, runningEvent } from "leasehold:logs";
-import { apply, sealed } from "leasehold:primordials";
+import { sealed } from "leasehold:primordials";
 import { watchCallsWith } from "leasehold:stubs";
 
 /**
@@ -13,7 +13,6 @@ import { watchCallsWith } from "leasehold:stubs";
  * @property {number} answeredAt
  * @property {number} works What it has given to `waitUntil` that has yet to end.
  * @property {number} owed Calls that are not known to have ended.
- * @property {any[]} unwatched The results of some of those. Most requests await their calls, and so never need them.
  * @property {number} owingSince
  */
 
@@ -22,7 +21,6 @@ const SAMPLE = 64;
 const LONGEST_TARGET = 600;
 /** Work that workerd has cancelled never ends. */
 const LONGEST_WORK_MS = 30_000;
-const MOST_UNWATCHED = 4096;
 
 const { now } = Date;
 const { stringify } = JSON;
@@ -36,7 +34,7 @@ function runningAccount() {
   const request = runningEvent();
   if (!(request instanceof NativeRequest)) return undefined;
   let account = accounts.get(request);
-  if (!account) accounts.set(request, (account = { target: "", answeredAt: 0, works: 0, owed: 0, unwatched: [], owingSince: 0 }));
+  if (!account) accounts.set(request, (account = { target: "", answeredAt: 0, works: 0, owed: 0, owingSince: 0 }));
   return account;
 }
 
@@ -45,15 +43,6 @@ function enlist(account) {
   if (!account.target || account.works === 0) return;
   if (!working.has(account)) forgetCancelled();
   working.add(account);
-  const end = () => void account.owed--;
-  for (const result of account.unwatched.splice(0)) {
-    try {
-      apply(result.then, result, [end, end]);
-    } catch {
-      // The program has disposed of it.
-      end();
-    }
-  }
 }
 
 function forgetCancelled() {
@@ -63,13 +52,13 @@ function forgetCancelled() {
   }
 }
 
-/** @param {unknown} [result] Without one, the call counts for as long as its request is at work. */
+/** @param {any} [result] Without one, the call counts for as long as its request is at work. */
 function noteCall(result) {
   const account = runningAccount();
-  if (!account || account.unwatched.length >= MOST_UNWATCHED) return;
+  if (!account) return;
   if (account.owed++ === 0) account.owingSince = now();
-  if (result) account.unwatched.push(result);
-  enlist(account);
+  const end = () => void account.owed--;
+  result?.then?.(end, end);
 }
 
 /** @param {Request} request */

@@ -7,6 +7,7 @@
 //! journal/work-behind-answers.md has the reasons.
 
 mod kinds;
+mod memory;
 mod rules;
 
 use std::{
@@ -25,6 +26,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub(crate) use self::memory::Memory;
 use self::{
     kinds::{Kind, Words},
     rules::{Row, Rules, STEP, Verdict},
@@ -110,7 +112,8 @@ impl Arrears {
             // A process that doesn't say, or has ended, keeps nobody out.
             let rows = self.ask().await.unwrap_or_default();
             let queued = pool.queued(self.life.version.tenant);
-            self.state.lock().rules.hear(rows, queued, || self.life.is_near_memory_limit(), Instant::now());
+            let memory = (!rows.is_empty()).then(|| self.life.memory());
+            self.state.lock().rules.hear(rows, queued, memory, Instant::now());
             self.heard.notify_waiters();
             sleep(BETWEEN_QUESTIONS).await;
         }

@@ -8,15 +8,16 @@ use std::{
 
 use serde::Deserialize;
 
-use super::kinds::{Kind, Words};
+use super::{
+    kinds::{Kind, Words},
+    memory::{Memory, Room},
+};
 
 /// How many calls one kind may owe before anything is known of their pace, and however slow that is.
 const FIRST_WINDOW: f32 = 128.0;
 const LEAST_WINDOW: f32 = 16.0;
 /// So many requests of any kind may be at work. One that leaves thousands of calls keeps nobody out.
 const LEAST_REQUESTS: f32 = 8.0;
-/// So many may be at work in a process whose memory is full of something else.
-const LEAST_IN_MEMORY: f32 = 64.0;
 /// The window changes this often. It grows while calls wait for less than this, and shrinks while they wait for over four times as long.
 pub(super) const STEP: Duration = Duration::from_millis(250);
 
@@ -81,9 +82,7 @@ pub(super) struct Rules {
     /// The greatest load of any kind since then.
     peak: f32,
     is_queueing: bool,
-    /// The most requests that have been at work with memory to spare, and whether there is none now.
-    most_working: f32,
-    is_short_of_memory: bool,
+    room: Room,
 }
 
 impl Rules {
@@ -94,8 +93,7 @@ impl Rules {
             stepped: now,
             peak: 0.0,
             is_queueing: false,
-            most_working: LEAST_IN_MEMORY,
-            is_short_of_memory: false,
+            room: Room::default(),
         }
     }
 
@@ -115,9 +113,9 @@ impl Rules {
         // Handlers that are merely slow have many requests open, so those count only beside some sign of a backlog.
         let is_watched = line.calls >= self.window / 2.0 || self.is_queueing || line.has_waiters();
         let owes_too_much = is_watched && line.load() >= self.window;
-        let fills_memory = self.is_short_of_memory
-            && line.working + line.expected() >= LEAST_REQUESTS
-            && self.lines.values().map(|it| it.working + it.expected()).sum::<f32>() >= self.most_working;
+        let is_past = |bound| self.lines.values().map(|it| it.working + it.expected()).sum::<f32>() >= bound;
+        let fills_memory =
+            line.working + line.expected() >= LEAST_REQUESTS && self.room.bound.is_some_and(is_past);
         self.peak = self.peak.max(line.load());
         if owes_too_much || fills_memory {
             return Verdict::Wait(kind, line.waiting.clone());
@@ -136,13 +134,7 @@ impl Rules {
 
     /// `queued` is how long the tenant's work has lately waited for a process. Without that, a long wait may be for a
     /// timer, the store or a callback, and keeping requests out would not shorten it.
-    pub fn hear(
-        &mut self,
-        rows: Vec<Row>,
-        queued: Duration,
-        is_memory_full: impl Fn() -> bool,
-        now: Instant,
-    ) {
+    pub fn hear(&mut self, rows: Vec<Row>, queued: Duration, memory: Option<Memory>, now: Instant) {
         self.lines.retain(|_, line| {
             (line.working, line.owing, line.calls, line.reported) = (0.0, 0.0, 0.0, line.asked_after);
             line.has_waiters() || line.expected() > 0.0
@@ -159,12 +151,8 @@ impl Rules {
             line.age = Duration::try_from_secs_f32(age_ms / 1000.0).unwrap_or_default();
         }
 
-        let working = self.lines.values().map(|line| line.working).sum::<f32>();
-        if working > self.most_working || self.is_short_of_memory {
-            self.is_short_of_memory = is_memory_full();
-            if !self.is_short_of_memory {
-                self.most_working = self.most_working.max(working);
-            }
+        if let Some(memory) = memory {
+            self.room.hear(self.lines.values().map(|line| line.working).sum(), memory);
         }
         if now - self.stepped >= STEP {
             self.step(queued, now);

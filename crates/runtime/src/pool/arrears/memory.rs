@@ -1,0 +1,73 @@
+//! How many requests may be at work in one process, going by its memory.
+//!
+//! The heap's size can't be read, and a process's memory is often near that limit with garbage alone. So growth is put
+//! down to work only as far as the requests of that time added to the most that were ever at work.
+
+use crate::watchdog::REQUEST_BYTES;
+
+/// So many may be at work in a process whose memory is full of something else.
+const LEAST_WORKING: f32 = 64.0;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Memory {
+    pub bytes: u64,
+    /// How many requests the process has been given.
+    pub requests: u64,
+    pub limit_bytes: u64,
+    pub heap_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Room {
+    last: Option<Memory>,
+    most_working: f32,
+    /// What work is taken to hold when that many are at it.
+    held_bytes: f32,
+    pub bound: Option<f32>,
+}
+
+impl Room {
+    pub fn hear(&mut self, working: f32, now: Memory) {
+        let before = self.last.replace(now).unwrap_or(now);
+        let added = (working - self.most_working).max(0.0);
+        let share = (added / (now.requests - before.requests).max(1) as f32).min(1.0);
+        self.held_bytes += share * (now.bytes as f32 - before.bytes as f32);
+        self.most_working += added;
+
+        // Both leave room for the requests that are on their way.
+        let in_heap = self.held_bytes - self.most_working * REQUEST_BYTES as f32;
+        let is_short = in_heap > now.heap_bytes as f32 / 2.0 || now.bytes > now.limit_bytes * 3 / 5;
+        self.bound = is_short.then(|| self.bound.unwrap_or(self.most_working.max(LEAST_WORKING)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After reports 8 requests apart. Each gives the requests at work, and the process's kilobytes.
+    fn bound(reports: u64, report: fn(u64) -> (u64, u64)) -> Option<f32> {
+        let mut room = Room::default();
+        for requests in (1..=reports).map(|number| 8 * number) {
+            let (working, kilobytes) = report(requests);
+            let memory =
+                Memory { bytes: kilobytes << 10, requests, limit_bytes: 640 << 20, heap_bytes: 128 << 20 };
+            room.hear(working as f32, memory);
+        }
+        room.bound
+    }
+
+    #[test]
+    fn work_is_bounded_before_it_fills_the_heap_or_the_process() {
+        assert_eq!(bound(12, |requests| (requests, 15_000 + 1024 * requests)), Some(88.0));
+        assert_eq!(bound(2000, |requests| (requests, 40 * requests)), Some(9832.0));
+    }
+
+    #[test]
+    fn garbage_is_not_put_down_to_work() {
+        assert_eq!(
+            bound(2000, |requests| (requests.min(80) + requests / 100, (200 * requests).min(250_000))),
+            None
+        );
+    }
+}
