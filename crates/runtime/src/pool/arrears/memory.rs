@@ -7,6 +7,8 @@ use crate::watchdog::REQUEST_BYTES;
 
 /// So many may be at work in a process whose memory is full of something else.
 const LEAST_WORKING: f32 = 64.0;
+/// So many more may be at each report that finds memory again.
+const EASING: f32 = 8.0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Memory {
@@ -37,7 +39,11 @@ impl Room {
         // Both leave room for the requests that are on their way.
         let in_heap = self.held_bytes - self.most_working * REQUEST_BYTES as f32;
         let is_short = in_heap > now.heap_bytes as f32 / 2.0 || now.bytes > now.limit_bytes * 3 / 5;
-        self.bound = is_short.then(|| self.bound.unwrap_or(self.most_working.max(LEAST_WORKING)));
+        self.bound = match is_short {
+            true => self.bound.or(Some(self.most_working.max(LEAST_WORKING))),
+            // If it were lifted at once, all who wait would rush in.
+            false => self.bound.map(|bound| bound.max(working + EASING)),
+        };
     }
 }
 
