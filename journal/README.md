@@ -12,6 +12,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [What a node keeps in the bucket](storage-layout.md)
 - [Absence is never evidence](absence.md)
 - [Fewer puts: a writer that adapts, and scribes](scribes.md)
+- [A save in one round trip](one-round-trip.md)
 - [One put for a write through two objects](one-put.md)
 - [Restoring 6,000 objects at once](restoring-thousands.md)
 - [Serving a large object while its pages arrive](pages-on-demand.md)
@@ -24,6 +25,8 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Services that the store's client depends on](names-and-keys.md)
 - [Telling a bucket from its copy](cluster-identity.md)
 - [A store that is swapped](swapped-stores.md)
+- [Telling two lines of history apart](descent.md)
+- [Stores that are set up to lose data, or to grow for ever](unfit-stores.md)
 - [Waiting for an objection](waiting-for-an-objection.md)
 - [A backup follows saved records, and restores as a cluster with no past](backups.md)
 - [A backup is put back while what was lost is still barred](putting-back.md)
@@ -53,6 +56,9 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 ## Overload and sales
 
 - [Admission by processor use](admission.md)
+- [The signal of delay](the-signal-of-delay.md)
+- [Work behind answers](work-behind-answers.md)
+- [Where a handler runs](where-a-handler-runs.md)
 - [A spike's first seconds](a-spikes-first-seconds.md)
 - [A slow object with impatient callers](busy-objects.md)
 - [Pacing calls for each process](pacing-a-process.md)
@@ -69,6 +75,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [One hand-over, with one deadline](one-hand-over.md)
 - [An object's pending work](pending-work.md)
 - [Which calls a hand-over may hold](awaited-calls.md)
+- [Objects that leave one by one](leaving-one-by-one.md)
 - [Posting grants](posting-grants.md)
 - [Alarms that end their process](alarms-that-end-their-process.md)
 
@@ -76,6 +83,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 
 - [What a stub is, and how the node reaches into an object](stubs-in-javascript.md)
 - [Relaying calls](relaying-calls.md)
+- [Calls that may be repeated](retryable.md)
 - [Piping one call's body into another](piping-between-calls.md)
 - [Native calls, and steering requests to their objects](native-calls.md)
 - [A plain call as one frame each way](one-frame-each-way.md)
@@ -130,6 +138,8 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 ## Speed
 
 - [Benchmarking against the peer](benchmarking.md)
+- [Where the time goes: the main job's tables](where-the-time-goes.md)
+- [Timers in the product](timers.md)
 - [The baseline for speed work](baseline.md)
 - [Fewer wake-ups, and fewer small pages](fewer-wake-ups.md)
 - [What is left at the peak](at-the-peak.md)
@@ -161,6 +171,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Fuzzing, and rules that cost too much](fuzzing.md)
 - [A second reading of storage, services and objects](second-reading.md)
 - [Running the whole suite in 15 minutes](test-suite-time.md)
+- [Making the suite dependable](a-dependable-suite.md)
 - [The last check of the promises](final-check.md)
 - [Work that was set aside](set-aside.md)
 - [Checking the fixes that followed 2a23c7f](checking-the-fixes.md)
