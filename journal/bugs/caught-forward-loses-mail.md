@@ -1,5 +1,7 @@
 # Mail was accepted though its only forward had failed, if the error was merely logged
 
+This fix has been [replaced](forwards-decide-the-answer.md), with its tests.
+
 **Found by** a model tester of connectors. 0.4.0 has it too.
 
 **How it showed.** A handler began `forward().catch(report)`, or gave `Promise.allSettled` of a forward to `waitUntil`, and then did 300 ms of other work. The relay refused meanwhile. The mail server was told 250, and no copy was left.

@@ -60,20 +60,23 @@ pub(crate) static GRANTS: Grants = Grants {
 
 /// Why a message was not sent, with Cloudflare's code for it.
 #[derive(Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
 struct Refusal {
     code: &'static str,
     message: String,
+    /// No later try could work.
+    is_final: bool,
 }
 
 type Sent<T> = std::result::Result<T, Refusal>;
 
 impl Refusal {
     fn new(code: &'static str, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), is_final: false }
     }
 
     fn invalid(message: impl ToString) -> Self {
-        Self::new("E_VALIDATION_ERROR", message)
+        Self { is_final: true, ..Self::new("E_VALIDATION_ERROR", message) }
     }
 
     fn internal(message: &str) -> Self {

@@ -29,10 +29,11 @@ impl SmtpRelay {
         let error = match tokio::time::timeout(times::RELAY, self.0.send_raw(envelope, text)).await {
             Ok(Ok(_)) => return Ok(()),
             Ok(Err(error)) if error.status().is_some() || error.is_client() => {
-                return Err(Refusal::new(
-                    "E_DELIVERY_FAILED",
-                    format!("the relay refused the message: {error}"),
-                ));
+                let refusal =
+                    Refusal::new("E_DELIVERY_FAILED", format!("the relay refused the message: {error}"));
+                // The other permanent errors are about the session, such as 535 for a wrong password.
+                let is_final = error.status().is_some_and(|code| (550..=554).contains(&u16::from(code)));
+                return Err(Refusal { is_final, ..refusal });
             }
             Ok(Err(error)) => error.to_string(),
             Err(late) => late.to_string(),

@@ -46,23 +46,23 @@ async function deliver(ask, handle, ctx) {
      * @param {HeadersInit} [headers]
      */
     forward(to, headers) {
-      const send = async () => receipt(await ask({ forward: { to: String(to), headers: [...new Headers(headers)] } }));
-      return errands.addForward(send());
+      const address = String(to);
+      const send = async () => ask({ forward: { to: address, headers: [...new Headers(headers)] } });
+      return errands.addForward(address, send()).then(receipt);
     }
 
     /** @param {unknown} message */
     reply(message) {
-      return errands.addReply(outgoing(message).then((reply) => ask({ reply })).then(receipt));
+      return errands.add(outgoing(message).then((reply) => ask({ reply })).then(receipt));
     }
   }
 
   try {
     await errands.run(() => handle(new ForwardableEmailMessage()));
     if (outcome === "accepted") {
-      await errands.confirm().catch((error) => {
-        // The later work may have answered its failure with `setReject`.
-        if (outcome === "accepted") throw error;
-      });
+      const ofErrands = await errands.outcome();
+      // The later work may have called `setReject`.
+      if (outcome === "accepted") outcome = ofErrands;
     }
   } catch (error) {
     console.error(`The email handler failed for a message to ${to}:`, error);

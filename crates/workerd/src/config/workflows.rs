@@ -12,16 +12,9 @@ const TALK: &str = include_str!("../../glue/workflows/talk.js");
 pub(super) const ENTRYPOINT: &str = "__leasehold_orders";
 
 pub(super) static MAIL: LazyLock<String> = LazyLock::new(|| {
-    let awaiters = include_str!("../../glue/mail/awaiters.js");
     let errands = include_str!("../../glue/mail/errands.js");
-    let driver = joined(&[
-        WORKFLOW_VALUES,
-        TALK,
-        OUTGOING_MAIL,
-        awaiters,
-        errands,
-        include_str!("../../glue/mail/driver.js"),
-    ]);
+    let driver =
+        joined(&[WORKFLOW_VALUES, TALK, OUTGOING_MAIL, errands, include_str!("../../glue/mail/driver.js")]);
     format!("import {{ passWorkThrough }} from 'leasehold:watching';{driver}")
 });
 

@@ -20,7 +20,7 @@ export default {
         return message.forward("owner@example.net", new Headers({ "X-Seat": "7", From: "boss@example.org" }));
       case "misforward":
         return ctx.waitUntil(message.forward("nobody@example.org"));
-      case "forgive":
+      case "catch":
         return attempt(message.forward("nobody@example.org"));
       case "reply":
         return ctx.waitUntil(scheduler.wait(1200).then(() => message.reply({ from: FROM, subject: "Re", text: "Thanks" })));

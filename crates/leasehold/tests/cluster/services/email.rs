@@ -180,7 +180,7 @@ async fn a_handler_takes_the_mail_of_its_addresses_and_none_is_accepted_before_i
         ("forward", &*"x".repeat(25 << 20), "552"),
         ("throw", "", "451"),
         ("misforward", "", "451"),
-        ("forgive", "", "250"),
+        ("catch", "", "451"),
         ("misreply", "", "550 5.7.1 a reply must go to the original's sender"),
         ("forward", "Hello", "250"),
         ("reply", "Hello", "250"),

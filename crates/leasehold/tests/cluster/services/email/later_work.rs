@@ -28,61 +28,47 @@ async fn mail_is_accepted_only_once_its_later_work_has_ended_with_no_forward_los
         ("fails and is logged with nobody waiting", "451"),
         ("begins and fails after the return", "451"),
         ("fails in imported work", "451"),
-        ("fails beside one that works", "451"),
-        ("has a second choice", "250"),
-        ("takes whichever works", "250"),
-        ("takes the first that works", "250"),
-        ("tries another after a while", "250"),
+        ("chains one that fails, with nobody waiting", "451"),
         ("rejects later", "550 5.7.1 Gone"),
         ("reads later", "550 5.7.1 Hello"),
-        ("catches it late", "250"),
-        ("catches it beside other work", "250"),
         ("fails in other work", "250"),
     ])
     .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_slow_handler_that_only_logs_a_failed_forward_is_given_the_mail_again() {
-    check(&[("is slow, and only reports it", "451"), ("is slow, and leaves it to a helper", "451")]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_handler_that_only_flags_a_failed_forward_hears_of_it_in_time() {
-    check(&[("flags it, and tries another", "250")]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_handler_that_awaits_a_failed_forward_may_forgive_it() {
+async fn no_way_of_catching_its_error_hides_a_failed_forward() {
     check(&[
-        ("awaits two that fail", "250"),
-        ("lends it to an object", "250"),
-        ("awaits what other work logs", "250"),
-        ("awaits a helper", "250"),
-        ("awaits it among others", "250"),
-        ("awaits it with a time limit", "250"),
-        ("awaits its helper late", "250"),
-        ("awaits its catch late", "250"),
-        ("awaits it through callbacks", "250"),
-        ("awaits it with no stack traces", "250"),
+        ("lends it to an object", "451"),
+        ("is slow, and only reports it", "451"),
+        ("is slow, and leaves it to a helper", "451"),
+        ("awaits it and catches it", "451"),
+        ("gives bad headers", "451"),
     ])
     .await;
 }
 
-/// The glue can't tell it from a handler that only logs the error.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_handler_that_awaits_a_forward_through_callbacks_may_forgive_it() {
-    let forgiven = check(&[("awaits it through callbacks, and works on", "250")]);
-    leasehold_testbed::expected_failure("\"451 ", forgiven).await;
+async fn a_forward_that_works_hides_no_failed_one() {
+    check(&[
+        ("finds one busy, and later archives it", "451"),
+        ("finds one busy beside one that works", "451"),
+        ("is logged beside one that works", "550 5.7.1 The message reached only some"),
+        ("is logged after one that works", "550"),
+        ("fails beside one that works", "550"),
+        ("takes whichever works", "550"),
+    ])
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_earlier_forward_hides_no_failed_one() {
-    check(&[("is logged after one that works", "451")]).await;
-}
-
-/// The glue takes the one that works for a second choice.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_later_forward_hides_no_failed_one() {
-    leasehold_testbed::expected_failure("\"250 ", check(&[("is logged beside one that works", "451")])).await;
+async fn a_second_try_or_a_second_choice_for_a_dead_address_makes_up_for_a_failed_forward() {
+    check(&[
+        ("tries a busy one again", "250"),
+        ("falls back as Cloudflare's manual does", "250"),
+        ("has a second choice", "250"),
+        ("flags it, and tries another", "250"),
+        ("tries another after a while", "250"),
+    ])
+    .await;
 }
