@@ -15,6 +15,23 @@ pub fn may_end_transaction(statement: &[u8]) -> bool {
     !PLAIN_WORDS.iter().any(|it| first.eq_ignore_ascii_case(it))
 }
 
+/// Whether its columns are those of a cursor or of another statement. Postgres fixes none for it.
+pub fn borrows_columns(mut sql: &[u8]) -> bool {
+    loop {
+        sql = sql.trim_ascii_start();
+        let end: &[u8] = match sql {
+            [b'/', b'*', ..] => b"*/",
+            [b'-', b'-', ..] => b"\n",
+            _ => break,
+        };
+        sql = sql.windows(end.len()).position(|it| it == end).map_or(&[], |at| &sql[at + end.len()..]);
+    }
+    has_word(
+        sql.split(|byte| !byte.is_ascii_alphabetic()).next().unwrap_or_default(),
+        &[b"fetch", b"execute"],
+    )
+}
+
 pub fn may_chain(sql: &[u8]) -> bool {
     has_word(sql, &[b"chain"])
 }
@@ -27,6 +44,12 @@ pub fn may_go_on_after_transaction(sql: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_first_word_tells_whose_columns_a_statement_has() {
+        assert!(borrows_columns(b"/* a */ -- b\n FETCH 9 FROM page") && borrows_columns(b"execute it(1)"));
+        assert!(!borrows_columns(b"/* fetch */ select * from t fetch first row only"));
+    }
 
     #[test]
     fn only_a_statement_that_others_follow_counts() {

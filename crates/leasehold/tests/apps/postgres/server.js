@@ -98,6 +98,17 @@ export default serving({
 
   migrations: (env, url) => migrations(env.DB.connectionString, decodeURIComponent(url)),
 
+  /** Reads two cursors that have other columns, by one named statement. */
+  async pages(env) {
+    const [db, seen] = [await client(env), []];
+    for (const query of ["select 7 as seat", "select 'Ann' as guest, 2 as nights"]) {
+      await db.query(`begin; declare page cursor for ${query}`);
+      seen.push(...(await db.query({ name: "page", text: "fetch 9 from page" })).rows);
+      await db.query("commit");
+    }
+    return seen;
+  },
+
   /** Keeps one connection's pipeline full, until its queries run in the other database. */
   async busy(env) {
     const [sql, moody] = [tagged(env), await client(env)];

@@ -77,7 +77,7 @@ impl Statement {
         Ok(())
     }
 
-    /// Takes a `RowDescription` or a `NoData`, and says whether the names and types are those that came first.
+    /// Takes a `RowDescription` or a `NoData`, and says whether the names and types are those that came first, or need not be.
     pub fn has_columns(&mut self, body: &[u8]) -> io::Result<bool> {
         let (mut hash, mut rest) = (Xxh3Default::new(), body.get(2..).unwrap_or_default());
         while !rest.is_empty() {
@@ -87,6 +87,7 @@ impl Statement {
             hash.update(r#type);
             self.has_own_types |= r#type.get_u32() >= FIRST_OWN_TYPE;
         }
-        Ok(*self.columns.get_or_insert(hash.digest128()) == hash.digest128())
+        let is_same = *self.columns.get_or_insert(hash.digest128()) == hash.digest128();
+        Ok(is_same || self.text.split(|byte| *byte == 0).nth(1).is_some_and(sql::borrows_columns))
     }
 }

@@ -1,6 +1,6 @@
 //! Sessions that stay open while their database's tables or their config change.
 
-use leasehold_testbed::{Reply, eventually, reqwest::Method};
+use leasehold_testbed::{Launch, Reply, eventually, reqwest::Method};
 use serde_json::{Value, json};
 
 use super::{CONFIGS, Shop, ask};
@@ -31,6 +31,12 @@ async fn after_a_migration_prepared_statements_give_what_a_direct_connection_giv
     let shop = Shop::open("postgres").await;
     let url = shop.database.plain_url().replace('%', "%25").replace('/', "%2F");
     shop.app.get(&format!("/migrations/{url}")).await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_named_fetch_has_the_columns_of_its_cursor() {
+    let shop = Shop::open_with("postgres", Launch::direct(), 1).await;
+    assert_eq!(shop.app.get("/pages").await.ok().json(), json!([{"seat": 7}, {"guest": "Ann", "nights": 2}]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
