@@ -27,7 +27,7 @@ The reset is awaited before the next loan, since the last session's `statement_t
 
 It also gets a new seed, which `DISCARD ALL` keeps.
 
-**A MySQL connection serves one session.** `COM_RESET_CONNECTION` keeps the database and loses the collation. `COM_CHANGE_USER` was built, and [let state through](bugs/hyperdrive-resets-keep-state.md).
+**A MySQL connection served one session,** until [that deadlocked](bugs/mysql-pool-deadlocks.md). `COM_RESET_CONNECTION` keeps the database and loses the collation. `COM_CHANGE_USER` was built, and [let state through](bugs/hyperdrive-resets-keep-state.md).
 
 A statement that is prepared again [is checked before it runs](bugs/prepared-statement-mislabels-columns.md), and a loan ends when [its config changes](bugs/session-keeps-old-database.md) or [its client has forgotten it](bugs/hyperdrive-limit-not-kept.md).
 

@@ -52,7 +52,13 @@ impl Database {
         let user = format!("create user shop identified by '{}';", Self::PASSWORD);
         folder.write(
             "create.sql",
-            [&user, "create database shop;", "grant all on shop.* to shop;\n"].join("\n"),
+            [
+                &user,
+                "create database shop;",
+                "grant all on shop.* to shop;",
+                "grant system_variables_admin on *.* to shop;\n",
+            ]
+            .join("\n"),
         );
         const START: &str = r#"
             set -- --no-defaults "--user=$(id -un)" "--datadir=$PWD/data" "--bind-address=$1" "--max-connections=$2" \

@@ -3,7 +3,6 @@
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
-    pin::pin,
     sync::Arc,
     time::Instant,
 };
@@ -12,6 +11,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use tokio_util::task::TaskTracker;
 
 use super::{link::Link, mysql, postgres, settings::Origin, times};
 
@@ -32,6 +33,8 @@ pub struct Connection {
     /// Postgres's, for cancelling a query.
     pub key: Bytes,
     pub dialect: mysql::Dialect,
+    /// The SQL that makes a MySQL connection as good as new after a reset, if any does.
+    pub renewal: Option<String>,
 }
 
 impl Terms {
@@ -56,7 +59,8 @@ pub struct Pool {
     origin: Mutex<Arc<Origin>>,
     /// Borrowers wait here, in order.
     loans: Arc<Semaphore>,
-    /// Tells of a borrower that has waited long.
+    waiting: TaskTracker,
+    /// Tells of a borrower that has begun to wait.
     pub wanted: Notify,
     /// The longest idle is first.
     idle: Mutex<VecDeque<(Terms, Connection, Instant)>>,
@@ -77,6 +81,7 @@ impl Pool {
         Self {
             loans: Semaphore::new(origin.config.connections.into()).into(),
             origin: Mutex::new(origin.into()),
+            waiting: TaskTracker::new(),
             wanted: Notify::new(),
             idle: Mutex::default(),
         }
@@ -101,13 +106,16 @@ impl Pool {
     }
 
     async fn place(&self) -> OwnedSemaphorePermit {
-        let mut place = pin!(self.loans.clone().acquire_owned());
-        loop {
-            match tokio::time::timeout(times::WANT, &mut place).await {
-                Ok(place) => return place.expect("it is never closed"),
-                Err(_) => self.wanted.notify_waiters(),
-            }
+        if let Ok(place) = self.loans.clone().try_acquire_owned() {
+            return place;
         }
+        let _counted = self.waiting.token();
+        self.wanted.notify_waiters();
+        self.loans.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     pub async fn borrow(self: Arc<Self>, terms: &Terms) -> io::Result<Loan> {
@@ -201,12 +209,20 @@ impl Loan {
         });
     }
 
-    /// Resets a Postgres connection and gives it back, or else closes it. Nobody waits for that.
+    /// Resets the connection and gives it back, or else closes it. Nobody waits for that.
     pub fn reset(mut self) {
         leasehold_tasks::spawn(async move {
-            match tokio::time::timeout(times::RESET, postgres::reset(&mut self.connection.link)).await {
+            let reset = async {
+                match self.terms {
+                    Terms::Postgres(_) => postgres::reset(&mut self.connection.link).await,
+                    Terms::Mysql(_) => mysql::reset(&mut self.connection).await,
+                }
+            };
+            match tokio::time::timeout(times::RESET, reset).await {
                 Ok(Ok(())) => self.give_back(),
-                _ => self.close(false),
+                failed => {
+                    self.close(failed.is_ok_and(|it| it.is_err_and(|it| it.kind() == ErrorKind::Unsupported)))
+                }
             }
         });
     }

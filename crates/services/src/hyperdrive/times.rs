@@ -14,9 +14,7 @@ pub const WATCH: Duration = Duration::from_millis(500);
 pub const RESET: Duration = Duration::from_secs(5);
 /// How long the other end of a closed connection may give no sign of life.
 pub const CLOSE: Duration = Duration::from_secs(60);
-/// A borrower that has waited this long asks for the connections of forgotten sessions.
-pub const WANT: Duration = Duration::from_secs(1);
-/// A MySQL session that is idle this long may have been forgotten. `mysql2` waits 10 s to connect, and so outwaits it.
+/// A MySQL session that can't give its connection up, and is idle this long, may have been forgotten. `mysql2` waits 10 s to connect, and so outwaits it.
 pub const FORGOTTEN: Duration = Duration::from_secs(5);
 /// Each refusal by a full database makes the pool one smaller for this long.
 pub const FULL: Duration = Duration::from_secs(1);

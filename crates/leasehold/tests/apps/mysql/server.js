@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { DurableObject } from "cloudflare:workers";
-import { createConnection } from "mysql2/promise";
+import { createConnection, createPool } from "mysql2/promise";
 import { serving } from "../scenarios.js";
 
 const client = ({ DB: { host, user, password, database, port } }, options) =>
@@ -38,6 +38,50 @@ export default serving({
     if (text % 4 === 1) await db.end();
     // The server still lists a connection for a moment after it has closed it.
     return connections.filter((it) => it.at(-1) !== null).length;
+  },
+
+  /** A connection is reused only if the server runs nothing at each log-in. */
+  async plainLogIns(env) {
+    await (await client(env)).query("set global init_connect = ''");
+  },
+
+  /** Holds one idle session while it opens another, as a driver's own pool does. */
+  async page({ DB: { host, user, password, database, port } }, way) {
+    const pool = createPool({ host, user, password, database, port, disableEval: true, connectTimeout: 0 });
+    if (way === "set") pool.on("connection", (db) => db.query("set time_zone = '+02:00'"));
+    const read = () => (way === "execute" ? pool.execute("select sleep(?)", [0.05]) : pool.query("select 'a@b; c', sleep(0.05)"));
+    await read();
+    await Promise.all([read(), read()]);
+    await pool.end();
+  },
+
+  /** Two sessions take turns on what may be one connection. Gives the last statement's error. */
+  async turns(env) {
+    const [ann, bob] = [await client(env), await client(env)];
+    await bob.query("create table if not exists orders (id int auto_increment primary key, buyer text)");
+    await bob.end();
+    const [cy, zone] = [await client(env), await row(ann, "select @@time_zone")];
+    await ann.query("set time_zone = '+02:00'");
+    const run = async (db, ...query) => (await db.execute(...query))[0];
+    for (const round of [1, 2, 3]) {
+      const ids = [];
+      for (const db of [ann, cy]) ids.push((await run(db, "insert into orders (buyer) values (?)", ["a"])).insertId);
+      assert.deepEqual(await run(ann, `select last_insert_id(), @@time_zone, ?, ${round}`, ["Ann"]), [[ids[0], "+02:00", "Ann", round]]);
+      assert.deepEqual(await run(cy, "select ?, @@time_zone, last_insert_id()", ["Cy"]), [["Cy", ...zone, ids[1]]]);
+      await assert.rejects(run(ann, "select ? from nowhere", [1]), { code: "ER_NO_SUCH_TABLE" });
+      ann.unprepare("insert into orders (buyer) values (?)");
+    }
+    await ann.query("update orders set buyer = 'b'");
+    await cy.query("do 1");
+    return row(ann.on("error", () => {}), "select row_count()").catch((error) => error.message);
+  },
+
+  /** Leaves what a reset must undo, and what only the node can see. Gives how many connections the server has had. */
+  async traces(env) {
+    const db = await client(env);
+    const seen = await row(db, "select @@time_zone, @@sql_mode, @@collation_connection, last_insert_id(), (select count(*) from sold)");
+    for (const query of ["set time_zone = '+02:00', sql_mode = ''", "do last_insert_id(9)", "begin", "insert into sold values (1, 'Ann')"]) await db.query(query);
+    return [seen, (await row(db, "show global status like 'connections'"))[1]];
   },
 
   sold: async (env) => (await row(await client(env), "select count(*) from sold"))[0],

@@ -2,6 +2,7 @@
 
 mod changes;
 mod keepers;
+mod turns;
 
 use std::time::{Duration, Instant};
 

@@ -8,7 +8,8 @@ use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
-    Dialect, EXTENDED_METADATA, IS_MYSQL, NATIVE_PASSWORD, SESSION_TRACK, TLS, Terms, next, put, word,
+    Dialect, EXTENDED_METADATA, IS_MYSQL, NATIVE_PASSWORD, RESET_CONNECTION, SESSION_TRACK, TLS, Terms,
+    answer, next, put, row, run, word,
 };
 use crate::hyperdrive::{
     link::{Link, malformed},
@@ -19,7 +20,7 @@ use crate::hyperdrive::{
 const CACHING_SHA2: &[u8] = b"caching_sha2_password";
 const LONGEST_GREETING: usize = 1024;
 
-fn refusal(mut packet: &[u8]) -> io::Error {
+pub fn refusal(mut packet: &[u8]) -> io::Error {
     // Too many connections: to the server, or of this user by either of two limits.
     let is_full = matches!(packet.try_get_u16_le(), Ok(1040 | 1203 | 1226));
     let text = packet.strip_prefix(b"#").and_then(|it| it.get(5..)).unwrap_or(packet);
@@ -81,7 +82,22 @@ pub async fn log_in(origin: &Origin, terms: Terms) -> io::Result<Connection> {
     let mut link = origin.secure(plain).await?;
     put(&mut link.output, 2, &[&fixed, &account(origin, &challenge)?, CACHING_SHA2, &[0]]);
     authenticate(&mut link, origin).await?;
-    Ok(Connection { link, greeting: Bytes::new(), key: Bytes::new(), dialect })
+    // A reset doesn't run `init_connect`, and forgets what the log-in said of these three.
+    let asked = "select @@init_connect, @@character_set_client, @@collation_connection, @@sql_mode";
+    let renewal = row(&mut link, asked).await.ok().and_then(|[on_connect, names, collation, mode]| {
+        on_connect
+            .is_empty()
+            .then(|| format!("set names '{names}' collate '{collation}', sql_mode = '{mode}'"))
+    });
+    Ok(Connection { link, greeting: Bytes::new(), key: Bytes::new(), dialect, renewal })
+}
+
+/// Ends its transaction, and frees its statements, variables and locks. Its database and roles stay.
+pub async fn reset(Connection { link, renewal, .. }: &mut Connection) -> io::Result<()> {
+    let renewal = renewal.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+    put(&mut link.output, 0, &[&[RESET_CONNECTION]]);
+    answer(link).await?;
+    run(link, renewal).await.map(drop)
 }
 
 /// The user, the proof of its password, and the database. A server that wants another plug-in says so.

@@ -1,5 +1,9 @@
-//! MySQL. Each session has a connection of its own, within the pool's limit. No reset makes a used one as good as new.
+//! MySQL. A session keeps its connection until another wants one, and then gives it up between two transactions.
+//!
+//! No reset undoes everything. So a session that may have left state keeps its connection, which is closed after it.
 
+mod belongings;
+mod effects;
 mod login;
 mod session;
 
@@ -9,7 +13,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use leasehold_model::NamespaceId;
 use serde::{Deserialize, Serialize};
 
-pub use self::login::log_in;
+pub use self::login::{log_in, reset};
 use self::session::Session;
 use super::{
     Hyperdrive,
@@ -37,6 +41,21 @@ const AUTOCOMMIT: u8 = 2;
 const NATIVE_PASSWORD: &[u8] = b"mysql_native_password";
 /// The packet of `COM_QUIT`.
 pub const QUIT: [u8; 5] = [1, 0, 0, 0, 1];
+
+/// The error for a question that only the session's last connection could have answered.
+const MOVED: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;
+
+const QUERY: u8 = 3;
+const FIELD_LIST: u8 = 4;
+const PROCESS_INFO: u8 = 0x0a;
+const PING: u8 = 0x0e;
+const PREPARE: u8 = 0x16;
+const EXECUTE: u8 = 0x17;
+const LONG_DATA: u8 = 0x18;
+const CLOSE: u8 = 0x19;
+const RESET_STATEMENT: u8 = 0x1a;
+const FETCH: u8 = 0x1c;
+const RESET_CONNECTION: u8 = 0x1f;
 
 /// What only some servers offer.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -87,6 +106,42 @@ async fn next(link: &mut Link) -> io::Result<(BytesMut, u8)> {
     Ok((link.take(head.get_uint_le(3) as usize).await?, head.get_u8().wrapping_add(1)))
 }
 
+/// The next packet, unless it is an error.
+async fn answer(server: &mut Link) -> io::Result<BytesMut> {
+    let (packet, _) = next(server).await?;
+    match &packet[..] {
+        [0xff, error @ ..] => Err(login::refusal(error)),
+        _ => Ok(packet),
+    }
+}
+
+/// Gives the first packet of the answer, which is all of it if it has no rows.
+async fn run(server: &mut Link, sql: &str) -> io::Result<BytesMut> {
+    put(&mut server.output, 0, &[&[QUERY], sql.as_bytes()]);
+    answer(server).await
+}
+
+/// For a query that gives one row of values, each shorter than 64 KiB.
+async fn row<const N: usize>(server: &mut Link, sql: &str) -> io::Result<[String; N]> {
+    run(server, sql).await?;
+    // The columns, and their end.
+    for _ in 0..=N {
+        answer(server).await?;
+    }
+    let (mut row, mut values) = (answer(server).await?, [const { String::new() }; N]);
+    for value in &mut values {
+        let length = match row.try_get_u8()? {
+            0xfb => 0,
+            0xfc => row.try_get_u16_le()?.into(),
+            short => short.into(),
+        };
+        *value = String::from_utf8_lossy(row.get(..length).ok_or_else(malformed)?).into();
+        row.advance(length);
+    }
+    answer(server).await?;
+    Ok(values)
+}
+
 /// Splits at the first NUL, if there is one.
 fn word(bytes: &[u8]) -> (&[u8], &[u8]) {
     let mut parts = bytes.splitn(2, |byte| *byte == 0);
@@ -135,35 +190,76 @@ pub async fn serve(
     config: NamespaceId,
     terms: Terms,
 ) -> io::Result<()> {
-    let borrowed = service.borrow(config, &pool::Terms::Mysql(terms)).await;
-    let (mut loan, reading) = borrowed.inspect_err(|error| refuse(client, error))?;
+    let pooled = pool::Terms::Mysql(Terms { may_be_forgotten: false, ..terms });
+    let (mut loan, reading) =
+        service.borrow(config, &pooled).await.inspect_err(|error| refuse(client, error))?;
     put(&mut client.output, 2, &[&[0, 0, 0, AUTOCOMMIT, 0, 0, 0]]);
-    let (mut session, member) = (Session::new(Some(reading)), &service.node.member);
-    let carry = async {
-        let Loan { connection, pool, origin, .. } = &mut loan;
-        while !session.has_quit {
-            tokio::select! {
-                biased;
-                relayed = relay(client, &mut connection.link, &mut session) => relayed?,
-                () = pool.wanted.notified(), if terms.may_be_forgotten => {
-                    if session.seems_forgotten() {
-                        break;
-                    }
-                }
-                () = tokio::time::sleep(times::WATCH) => {}
-            }
-            if session.awaits_leave() {
-                let reading = service.confirmed(config).await.and_then(|it| it.allowing(origin));
-                session.give_leave(reading.inspect_err(|error| put_error(client, 1, error))?);
-            } else if session.is_recalled() {
-                Reading::of(member, config)?.allowing(origin)?;
-            }
+    let (mut session, origin) = (Session::new(Some(reading)), loan.origin.clone());
+    loop {
+        let mut carried =
+            carry(service, client, config, &mut loan, &mut session, terms.may_be_forgotten).await;
+        if let Some(error) = carried.as_ref().err().filter(|error| error.kind() == MOVED) {
+            put_error(client, 1, error);
+            return carried;
         }
-        Ok(())
-    };
-    let carried = carry.await;
-    loan.close(session.is_between_commands());
-    carried
+        let is_moving = carried.is_ok() && !session.has_quit && session.may_move();
+        if is_moving {
+            carried = session.belongings.take_from(&mut loan.connection.link).await;
+        }
+        if session.leaves_no_trace() && (carried.is_ok() || !is_moving) {
+            loan.reset();
+        } else {
+            loan.close(session.is_between_commands());
+        }
+        if !is_moving || carried.is_err() {
+            return carried;
+        }
+        while client.input.len() < QUIT.len() {
+            client.fill().await?;
+        }
+        if client.input.starts_with(&QUIT) {
+            return Ok(());
+        }
+        let borrow = async {
+            let (mut loan, reading) = service.borrow(config, &pooled).await?;
+            session.begin_loan(reading.allowing(&origin)?);
+            session.belongings.put_on(&mut loan.connection.link).await?;
+            io::Result::Ok(loan)
+        };
+        loan = borrow.await.inspect_err(|error| put_error(client, 1, error))?;
+    }
+}
+
+/// Returns once the client has quit, or should give its connection up.
+async fn carry(
+    service: &Hyperdrive,
+    client: &mut Link,
+    config: NamespaceId,
+    Loan { connection, pool, origin, .. }: &mut Loan,
+    session: &mut Session,
+    may_be_forgotten: bool,
+) -> io::Result<()> {
+    while !session.has_quit {
+        let wanted = pool.wanted.notified();
+        let may_give_way = session.may_move() || may_be_forgotten && session.seems_forgotten();
+        if may_give_way && client.input.is_empty() && pool.is_wanted() {
+            break;
+        }
+        session.resume();
+        tokio::select! {
+            biased;
+            relayed = relay(client, &mut connection.link, session) => relayed?,
+            () = wanted => {}
+            () = tokio::time::sleep(times::WATCH) => {}
+        }
+        if session.awaits_leave() {
+            let reading = service.confirmed(config).await.and_then(|it| it.allowing(origin));
+            session.give_leave(reading.inspect_err(|error| put_error(client, 1, error))?);
+        } else if session.is_recalled() {
+            Reading::of(&service.node.member, config)?.allowing(origin)?;
+        }
+    }
+    Ok(())
 }
 
 pub fn fuzz(input: &[u8]) {

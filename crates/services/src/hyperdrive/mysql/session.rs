@@ -1,11 +1,14 @@
-//! Follows one client's commands and their answers, to know when its session can be ended with no work cut.
+//! Follows one client's commands and their answers, to know when its connection can be taken from it with no work cut.
 
 use std::{collections::VecDeque, io};
 
 use bytes::{Buf, BytesMut};
 use tokio::time::Instant;
 
-use super::QUIT;
+use super::{
+    CLOSE, EXECUTE, FETCH, FIELD_LIST, LONG_DATA, PREPARE, PROCESS_INFO, QUERY, QUIT, RESET_STATEMENT,
+    belongings::Belongings,
+};
 use crate::hyperdrive::{
     link::{Follower, pass},
     reading::Reading,
@@ -21,15 +24,7 @@ const MOST_UNANSWERED: usize = 4096;
 const IN_TRANSACTION: u16 = 1;
 const MORE_RESULTS: u16 = 1 << 3;
 const HAS_CURSOR: u16 = 1 << 6;
-
-const QUERY: u8 = 3;
-const FIELD_LIST: u8 = 4;
-const PROCESS_INFO: u8 = 0x0a;
-const PREPARE: u8 = 0x16;
-const EXECUTE: u8 = 0x17;
-const LONG_DATA: u8 = 0x18;
-const CLOSE: u8 = 0x19;
-const FETCH: u8 = 0x1c;
+const NO_ESCAPES: u16 = 1 << 9;
 
 /// Of SQL that may take a lock which outlasts transactions. The server's status doesn't tell of those.
 const LOCKING_WORDS: [&[u8]; 3] = [b"lock", b"call", b"flush"];
@@ -66,6 +61,11 @@ pub struct Session {
     has_prepared_commit: bool,
     /// The last letters of the word that the client is sending.
     word: u64,
+    pub belongings: Belongings,
+    /// An unanswered command is a setting.
+    is_setting: bool,
+    /// An answer has ended since the last call of [`Session::resume`].
+    has_been_answered: bool,
     upward: Packet,
     downward: Packet,
     pub has_quit: bool,
@@ -122,6 +122,9 @@ impl Session {
             has_prepared_chain: false,
             has_prepared_commit: false,
             word: 0,
+            belongings: Belongings::default(),
+            is_setting: false,
+            has_been_answered: false,
             upward: Packet::default(),
             downward: Packet::default(),
             has_quit: false,
@@ -134,6 +137,23 @@ impl Session {
 
     fn is_idle(&self) -> bool {
         self.is_between_commands() && self.unanswered.is_empty() && self.downward.left == 0
+    }
+
+    /// Whether a reset would leave its connection as good as new.
+    pub fn leaves_no_trace(&self) -> bool {
+        self.is_idle() && !self.belongings.is_tied
+    }
+
+    pub fn may_move(&self) -> bool {
+        self.leaves_no_trace() && self.transaction == Transaction::None
+    }
+
+    pub fn resume(&mut self) {
+        self.has_been_answered = false;
+    }
+
+    pub fn begin_loan(&mut self, reading: Reading) {
+        self.reading = Some(reading);
     }
 
     fn doubts_config(&self) -> bool {
@@ -183,12 +203,14 @@ impl Session {
                 if self.transaction == Transaction::Open {
                     self.transaction = Transaction::Unknown;
                 }
+                self.belongings.is_tied |= self.is_setting;
                 self.ends_left = 0;
                 None
             }
             (_, left, _) if is_eof => {
                 let status = number_at(body, 3);
                 let has_cursor = command == EXECUTE && status & HAS_CURSOR != 0;
+                self.belongings.is_tied |= has_cursor;
                 self.ends_left = if has_cursor { 0 } else { left.saturating_sub(1) };
                 Some(status)
             }
@@ -205,13 +227,15 @@ impl Session {
             _ => None,
         };
         if let Some(status) = status {
+            self.belongings.has_no_escapes = status & NO_ESCAPES != 0;
             self.transaction =
                 if status & IN_TRANSACTION == 0 { Transaction::None } else { Transaction::Open };
         }
         let has_more = matches!(command, QUERY | EXECUTE) && status.is_some_and(|it| it & MORE_RESULTS != 0);
         if self.ends_left == 0 && !has_more {
             self.unanswered.pop_front();
-            self.answered_at = Instant::now();
+            (self.answered_at, self.has_been_answered) = (Instant::now(), true);
+            self.is_setting &= !self.unanswered.is_empty();
             if self.may_chain && self.transaction == Transaction::Open && self.doubts_config() {
                 self.transaction = Transaction::Unknown;
             }
@@ -224,10 +248,13 @@ impl Follower for Session {
     fn upward(&mut self, from: &mut BytesMut, to: &mut BytesMut) -> io::Result<()> {
         self.is_held = false;
         loop {
-            self.read_words(&from[..from.len().min(self.upward.left)]);
+            let passing = &from[..from.len().min(self.upward.left)];
+            self.read_words(passing);
+            self.belongings.read(passing);
             let has_passed = pass(&mut self.upward.left, from, to);
             if self.is_between_commands() {
                 self.read_words(b" ");
+                self.is_setting |= self.belongings.end_command()?;
             }
             if !has_passed || self.is_sated() {
                 return Ok(());
@@ -254,6 +281,9 @@ impl Follower for Session {
                 }
                 self.may_chain |= command == EXECUTE && self.has_prepared_chain;
                 self.unanswered.extend(Some(command).filter(|it| !matches!(*it, LONG_DATA | CLOSE)));
+                if matches!(command, EXECUTE | LONG_DATA | CLOSE | RESET_STATEMENT | FETCH) {
+                    self.belongings.address(&mut from[4..packet.left.min(START_BYTES)]);
+                }
             }
             // The head is no part of a word.
             to.extend_from_slice(&from.split_to(4));
@@ -267,7 +297,11 @@ impl Follower for Session {
             && let Some((packet, _, start)) = Packet::at(from)
         {
             if !self.downward.goes_on {
+                let is_prepared = self.ends_left == 0 && self.unanswered.front() == Some(&PREPARE);
                 self.hear(start);
+                if is_prepared {
+                    self.belongings.hear_prepared(&mut from[4..packet.left.min(START_BYTES)])?;
+                }
             }
             self.downward = packet;
         }
@@ -279,6 +313,6 @@ impl Follower for Session {
     }
 
     fn is_done(&self) -> bool {
-        self.has_quit || self.awaits_leave()
+        self.has_quit || self.awaits_leave() || self.has_been_answered && self.may_move()
     }
 }

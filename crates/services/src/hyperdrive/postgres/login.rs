@@ -78,6 +78,7 @@ pub async fn log_in(origin: &Origin, parameters: &[(String, String)]) -> io::Res
             (b'K', body) => key = Bytes::copy_from_slice(&body),
             (b'Z', _) if scram.is_none() => {
                 return Ok(Connection {
+                    renewal: None,
                     link,
                     greeting: greeting.freeze(),
                     key,

@@ -155,6 +155,7 @@ async fn a_forgotten_mysql_session_gives_way_unless_it_holds_a_transaction_or_a_
     shop.till("open", &["begin", "insert into sold values (1, 'Ann')"]).await.ok();
     shop.till("locking", &["do get_lock('it', 0)"]).await.ok();
     shop.till("forgotten", &ALL_FORMS).await.ok();
+    shop.till("forgotten", &["create temporary table mine (n int)"]).await.ok();
     // The sessions from before the change count toward the new limit.
     shop.limit(3).await;
     assert_eq!(shop.shown("new", "is_free_lock('it')").await, 0);
