@@ -89,7 +89,7 @@ impl D1 {
             (&Method::POST, "import") => match body.json(1 << 16).await? {
                 Import::Init { etag } => {
                     if let Some(progress) = self.earlier_import(database, &etag).await? {
-                        return Ok(report("import", progress, identity));
+                        return Ok(respond(report("import", progress, identity)));
                     }
                     let file = new_file();
                     self.set(database, &file, AWAITED, Content::Inline(Bytes::new()), FILE_LIFE).await?;
@@ -98,10 +98,11 @@ impl D1 {
                 Import::Ingest { filename, etag } => {
                     let job = Job::new(&filename, &etag);
                     let progress = self.begin(database, &job, Call::Import { file: filename });
-                    Ok(report("import", progress.await?, identity))
+                    Ok(with_bookmark(&job, report("import", progress.await?, identity)))
                 }
                 Import::Poll { current_bookmark: Some(bookmark) } => {
-                    Ok(report("import", self.poll(database, &Job::at(&bookmark)?).await?, identity))
+                    let job = Job::at(&bookmark)?;
+                    Ok(with_bookmark(&job, report("import", self.poll(database, &job).await?, identity)))
                 }
                 Import::Poll { current_bookmark: None } => {
                     Ok(envelope(json!({"success": false, "error": "Not currently importing anything."})))
@@ -119,7 +120,12 @@ impl D1 {
                     }
                 };
                 let result = json!({"signed_url": url(&job.file)?, "filename": job.file});
-                Ok(report("export", progress, |_| result))
+                let mut report = report("export", progress, |_| result);
+                // Cloudflare's example of a backup reads them here, and its API's clients under `result`.
+                for (name, value) in report["result"].as_object().cloned().unwrap_or_default() {
+                    report[name] = value;
+                }
+                Ok(with_bookmark(&job, report))
             }
             _ => Err(Error::no_route()),
         }
@@ -203,13 +209,22 @@ async fn record_change_of_schema(body: &[u8]) -> Result<()> {
     Ok(())
 }
 
-fn report(what: &str, progress: Progress, result: impl FnOnce(Value) -> Value) -> Response {
-    let failed = matches!(progress, Progress::Failed(_)).then_some(Extension(Failed));
+fn report(what: &str, progress: Progress, result: impl FnOnce(Value) -> Value) -> Value {
     let mut report = match progress {
         Progress::Active(bookmark) => json!({"status": "active", "at_bookmark": bookmark}),
         Progress::Complete(value) => json!({"status": "complete", "result": result(value)}),
         Progress::Failed(why) => json!({"status": "error", "errors": [why], "error": why}),
     };
     (report["success"], report["type"], report["messages"]) = (json!(true), json!(what), json!([]));
-    (failed, envelope(report)).into_response()
+    report
+}
+
+fn respond(report: Value) -> Response {
+    ((report["status"] == "error").then_some(Extension(Failed)), envelope(report)).into_response()
+}
+
+/// A job that has ended still has its bookmark, by which a client may ask again.
+fn with_bookmark(job: &Job, mut report: Value) -> Response {
+    report["at_bookmark"] = job.bookmark().into();
+    respond(report)
 }

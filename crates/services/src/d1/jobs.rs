@@ -78,8 +78,12 @@ impl Job {
         Ok(Self { client: format!("{client:.32}"), ..Self::new(file, digest) })
     }
 
+    pub fn bookmark(&self) -> String {
+        format!("{}-{}-{}", self.file, self.client, self.digest)
+    }
+
     fn active(&self) -> Progress {
-        Progress::Active(format!("{}-{}-{}", self.file, self.client, self.digest))
+        Progress::Active(self.bookmark())
     }
 
     fn progress_key(&self) -> String {

@@ -151,6 +151,22 @@ async fn an_export_loads_again_byte_for_byte() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_has_ended_can_be_polled_by_its_bookmark() {
+    let shop = Shop::start(1).await;
+    let db = Database::new(&shop, "shows").await;
+    let imported = db.import(FAMILY).await.unwrap();
+    let again = json!({"action": "poll", "current_bookmark": imported["at_bookmark"]});
+    assert_eq!(db.post("import", again).await.unwrap(), imported);
+
+    let first = db.post("export", json!({"output_format": "polling"})).await.unwrap();
+    let second = db.post("export", json!({"current_bookmark": first["at_bookmark"]})).await.unwrap();
+    assert!(first["at_bookmark"].is_string() && second["at_bookmark"] == first["at_bookmark"], "{first}");
+    assert_eq!(second["filename"], first["result"]["filename"]);
+    let file = client().get(second["signed_url"].as_str().unwrap()).send().await.unwrap();
+    assert!(file.text().await.unwrap().contains("tickets"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_export_keeps_the_sign_of_a_zero() {
     let shop = Shop::start(1).await;
     let (db, copy) = (Database::new(&shop, "db").await, Database::new(&shop, "copy").await);
