@@ -78,7 +78,7 @@ impl D1 {
                 record_change_of_schema(&body).await?;
                 let script = if call.is_read_only() { "/selects" } else { "/script" };
                 let format = if path == "raw" { "?resultsFormat=ROWS_AND_COLUMNS" } else { "" };
-                match self.call(database, Call::Query { path: format!("{script}{format}"), body }).await? {
+                match self.ask(database, format!("{script}{format}"), body).await? {
                     Answer::Done { json, .. } => {
                         let result = serde_json::from_slice::<&RawValue>(&json).map_err(Error::bad)?;
                         self.count_until_read(database, &json, envelope(result))

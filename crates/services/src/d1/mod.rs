@@ -46,6 +46,9 @@ const UNREAD_BYTES: u64 = 256 << 20;
 const LARGE_BYTES: usize = 256 << 10;
 const UNREAD: &str =
     "The query ran, but its result was dropped, since too many large results have yet to be read.";
+/// D1's errors have no flags, so the retry that Cloudflare recommends looks for its words.
+const PASSING: &str = "Network connection lost.";
+const OVERLOADED: &str = "D1 DB is overloaded. Too many requests queued.";
 /// How long a caller waits, which is longer than the owner lets a query run.
 const QUERY_TIME: Duration = Duration::from_secs(45);
 const TRANSFER_TIME: Duration = Duration::from_secs(15 * 60);
@@ -151,12 +154,16 @@ impl D1 {
             let mut repeats = 0..READ_REPEATS;
             loop {
                 let moved = self.node.member.deposed(place.shard, self.node.member.epoch(place.shard));
-                let answer = send().await;
+                let mut answer = send().await;
                 let is_cut_read = match &answer {
                     Err(Failure::OutcomeUnknown) => is_read(),
                     // Unless the database has moved, the query itself may have caused the reset.
-                    Ok(Answer::Refused(why)) if why == owner::RESET && is_read() => {
-                        self.node.env.timeout(MOVE_TIME, moved).await.is_ok()
+                    Ok(Answer::Refused(why)) if why == owner::RESET && matches!(call, Call::Query { .. }) => {
+                        let has_moved = self.node.env.timeout(MOVE_TIME, moved).await.is_ok();
+                        if has_moved {
+                            answer = Ok(Answer::Refused(format!("{PASSING} {why}")));
+                        }
+                        has_moved && is_read()
                     }
                     _ => false,
                 };
@@ -166,6 +173,18 @@ impl D1 {
             }
         };
         self.node.env.timeout(limit, routed).await.unwrap_or(Err(Failure::OutcomeUnknown))
+    }
+
+    /// Runs a query, and begins the words of a failure with Cloudflare's for its kind.
+    async fn ask(&self, database: &Table, path: String, body: Bytes) -> Result<Answer> {
+        self.call(database, Call::Query { path, body }).await.map_err(|failure| {
+            let message = match failure {
+                Failure::Overloaded => format!("{OVERLOADED} ({failure})"),
+                Failure::Unavailable | Failure::OutcomeUnknown => format!("{PASSING} ({failure})"),
+                Failure::Corrupt(_) => failure.to_string(),
+            };
+            Error { message, ..failure.into() }
+        })
     }
 
     /// Gives back the response that carries a result, unless its tenant has left too many unread.
@@ -185,7 +204,7 @@ impl D1 {
         let in_columns =
             wire::param(&request.uri, "resultsFormat").is_some_and(|format| format == "ROWS_AND_COLUMNS");
         let path = if in_columns { "/query?resultsFormat=ROWS_AND_COLUMNS" } else { "/query" }.to_owned();
-        match self.call(database, Call::Query { path, body: body.read_all(MESSAGE_BYTES).await? }).await? {
+        match self.ask(database, path, body.read_all(MESSAGE_BYTES).await?).await? {
             Answer::Refused(why) => Err(Error::bad(why)),
             Answer::Done { json, bookmark } => {
                 let response = ([("content-type", "application/json")], json.clone()).into_response();

@@ -78,3 +78,40 @@ async fn a_select_that_a_drain_cuts_off_runs_on_the_heir() {
     };
     assert_eq!(tokio::join!(read, drain).0.unwrap()[0]["results"][0]["n"], 7);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_write_that_a_drain_or_a_failover_cuts_off_has_the_words_that_retries_look_for() {
+    const ENDLESS: &str =
+        "INSERT INTO sold WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+    let mut fleet = Fleet::start(1, 1).await;
+    let account = fleet.account().await;
+    let post = |path, body| api_result(account.request(&client(), Method::POST, path).json(&body));
+    let id = post("/d1/database", json!({"name": "db"})).await.unwrap()["uuid"].take();
+    let code = "export default { fetch: async (request, env) =>
+        new Response(await env.DB.prepare(await request.text()).run().then(() => '', String)) }";
+    fleet.deploy(Script::new("writer", code).binding(json!({"type": "d1", "name": "DB", "id": id}))).await;
+
+    for (owner, fault) in [(0, "reset"), (0, "drain"), (1, "failover")] {
+        let app = fleet.app("writer").via(0);
+        assert_eq!(app.post("/", "CREATE TABLE IF NOT EXISTS sold (seat)").await.ok().text(), "");
+        let processes = fleet.nodes[owner].runtimes();
+        let before = Vec::from_iter(processes.iter().map(|it| it.cpu_seconds()));
+        if fault != "reset" {
+            fleet.add_node(Default::default()).await.ready().await;
+        }
+        let (app, node) = (fleet.app("writer").via(fleet.addresses().len() - 1), &fleet.nodes[owner]);
+        let cut = async {
+            let busy =
+                async || processes.iter().zip(&before).find(|(it, before)| it.cpu_seconds() > **before + 1.0);
+            let (database, _) = eventually("the endless query runs", busy).await;
+            match fault {
+                "reset" => database.kill(),
+                "drain" => drop(node.terminate().await),
+                _ => node.destroy(),
+            }
+        };
+        let error = tokio::join!(app.post("/", ENDLESS), cut).0.ok().text();
+        assert!(error.contains("may or may not"), "{fault}: {error}");
+        assert_eq!(error.contains("Network connection lost"), fault != "reset", "{fault}: {error}");
+    }
+}
