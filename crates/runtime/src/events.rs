@@ -7,14 +7,19 @@ use std::{
 
 use axum::body::Body;
 use bytes::{BufMut, Bytes};
-use leasehold_model::{Incarnation, VersionId, catalog::Tenant, version::Code};
+use leasehold_model::{
+    Incarnation, VersionId,
+    catalog::{Limits, Tenant},
+    version::{Code, Version},
+};
 use leasehold_sandbox::Status;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::json;
 use tokio::time::timeout;
 
 use crate::{
-    Booking, Exit, Gate, Process, Request, Response, RunError, Runtimes, config::Role, pool::Afterwork,
+    Booking, Exit, Gate, Process, Request, Response, RunError, Runtimes, config::Role, life::USUAL_CPU_MS,
+    pool::Afterwork,
 };
 
 /// Cloudflare's limit on the wall time of these handlers.
@@ -127,7 +132,8 @@ impl Runtimes {
     ) -> Result<Option<ScheduledOutcome>, RunError> {
         let role = Role::Events { traced: self.pool.is_traced(version).await, alone: true };
         let version = self.pool.versions.get(version).await.map_err(RunError::not_started)?;
-        let (process, reserved) = self.pool.start_for_cron(tenant, version, role, gate).await?;
+        let (tenant, version) = with_time_for(cron, tenant, &version);
+        let (process, reserved) = self.pool.start_for_cron(&tenant, version.into(), role, gate).await?;
         let afterwork = Afterwork::begin(process.life()).await?;
         go_on_if(is_current().await)?;
         // The watchdog judges a process by the requests that it has.
@@ -298,6 +304,20 @@ impl QueueOutcome {
     }
 }
 
+/// As on Cloudflare, a job that comes hourly or less often may compute for all of its time. A limit that has been lowered still holds.
+fn with_time_for(cron: &str, tenant: &Tenant, version: &Version) -> (Tenant, Version) {
+    let (mut tenant, mut version) = (tenant.clone(), version.clone());
+    let has_one_minute = cron.split_whitespace().next().is_some_and(|minute| minute.parse::<u8>().is_ok());
+    if has_one_minute {
+        let whole_ms = EVENT_TIME.as_millis() as u32;
+        version.cpu_ms = version.cpu_ms.filter(|ms| *ms < USUAL_CPU_MS).or(Some(whole_ms));
+        if tenant.limits.cpu_ms >= Limits::default().cpu_ms {
+            tenant.limits.cpu_ms = whole_ms;
+        }
+    }
+    (tenant, version)
+}
+
 fn go_on_if(is_current: bool) -> Result<(), RunError> {
     is_current.then_some(()).ok_or_else(|| RunError::not_started("its version is no longer the one to run"))
 }
@@ -347,4 +367,26 @@ fn is_ok<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
 /// workerd lets a handler ask for a negative delay.
 fn delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
     Ok(Option::<i32>::deserialize(deserializer)?.map(|seconds| seconds.max(0).unsigned_abs()))
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_model::{FunctionId, GroupId, TenantId};
+
+    use super::*;
+
+    #[test]
+    fn a_cron_job_that_comes_hourly_or_less_often_has_15_minutes_unless_a_limit_was_lowered() {
+        let seconds = |cron, own_ms, tenants_ms| {
+            let mut tenant = Tenant::new(TenantId([0; 16]), "tenant", GroupId(0));
+            let mut version = Version::new(VersionId([0; 16]), tenant.id, FunctionId([0; 16]), Code::None);
+            (version.cpu_ms, tenant.limits.cpu_ms) = (own_ms, tenants_ms);
+            let (tenant, version) = with_time_for(cron, &tenant, &version);
+            crate::life::cpu_limit(&tenant, &version).as_secs()
+        };
+        let crons = ["0 * * * *", " 30 2 * * MON", "0,30 * * * *", "*/5 9 * * *", "0/20 * * * *"];
+        assert_eq!(crons.map(|cron| seconds(cron, None, 300_000)), [900, 900, 30, 30, 30]);
+        let limits = [(Some(60_000), 300_000), (Some(1000), 300_000), (None, 100_000)];
+        assert_eq!(limits.map(|(own, tenants)| seconds(crons[0], own, tenants)), [900, 1, 100]);
+    }
 }

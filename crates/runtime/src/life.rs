@@ -90,9 +90,11 @@ impl EventCount {
     }
 }
 
+pub(crate) const USUAL_CPU_MS: u32 = 30_000;
+
 /// The CPU time that one request or object may use.
 pub(crate) fn cpu_limit(tenant: &Tenant, version: &Version) -> Duration {
-    Duration::from_millis(version.cpu_ms.unwrap_or(30_000).min(tenant.limits.cpu_ms).into())
+    Duration::from_millis(version.cpu_ms.unwrap_or(USUAL_CPU_MS).min(tenant.limits.cpu_ms).into())
 }
 
 fn limits(tenant: &Tenant, version: &Version, role: Role) -> Limits {
