@@ -210,6 +210,7 @@ impl StartedCall {
         let mut running = Some(self.running);
         let (has_sent, is_lingering, streaming) =
             (AtomicBool::new(false), AtomicBool::new(false), Notify::new());
+        let began = Instant::now();
         let note = |progress| {
             has_sent.store(true, Relaxed);
             if progress >= Progress::Responding {
@@ -252,12 +253,13 @@ impl StartedCall {
             };
             tokio::join!(become_socket, end_promise).0
         };
-        tokio::select! {
+        let failure = tokio::select! {
             biased;
             failure = caller.join(&self.object, note) => failure,
             () = cut => Failure::RESET,
             never = linger => never,
             never = awaited::pass_on(self.caller.as_deref(), await_callee) => match never {},
-        }
+        };
+        failure.or_limit(visit.lock().process(), began)
     }
 }

@@ -115,7 +115,9 @@ pub async fn call(
             awaited.take().into_iter().for_each(|awaited| awaited.answered());
         }
     };
-    Ok(awaited::in_process(requester, booking.process().agent(), line.join(&callee, note)).await)
+    let began = std::time::Instant::now();
+    let failure = awaited::in_process(requester, booking.process().agent(), line.join(&callee, note)).await;
+    Ok(failure.or_limit(booking.process(), began))
 }
 
 /// Whether the asset router passes this `fetch` on. It is then called like any other, so that it keeps

@@ -6,7 +6,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::future::BoxFuture;
@@ -159,7 +159,8 @@ pub(crate) struct Life {
 #[derive(Default)]
 struct Watch {
     watchdog: Watchdog,
-    probe: Option<Probe>,
+    /// With the time at which it was sent.
+    probe: Option<(Probe, Instant)>,
     cpu: Duration,
     queued: Duration,
     cpu_when_weighed: Duration,
@@ -236,6 +237,11 @@ impl Life {
     pub async fn exited(&self) -> Exit {
         self.exited.cancelled().await;
         self.exit.get().cloned().unwrap_or(Exit::Stopped)
+    }
+
+    /// Since when it has not answered a probe, and so has taken up nothing new.
+    pub fn silent_since(&self) -> Option<Instant> {
+        self.watch.lock().probe.as_ref().map(|(_, sent)| *sent)
     }
 
     /// The CPU time that it has used since it was last examined.
@@ -330,7 +336,7 @@ impl Life {
 
     /// `cpu` was read before the probe is, so all of it was used before any answer.
     fn sample(&self, watch: &mut Watch, cpu: Duration) -> Sample {
-        if watch.probe.take_if(|probe| probe.is_answered()).is_some() {
+        if watch.probe.take_if(|(probe, _)| probe.is_answered()).is_some() {
             self.turns.fetch_add(1, Relaxed);
         }
         let requests = self.requests.load(Relaxed);
@@ -357,7 +363,8 @@ impl Life {
         }
         match verdict {
             Verdict::Probe | Verdict::Stalled if watch.probe.is_none() => {
-                watch.probe = self.socket.get().and_then(|socket| Probe::send(socket).ok());
+                watch.probe =
+                    self.socket.get().and_then(|socket| Some((Probe::send(socket).ok()?, Instant::now())));
             }
             Verdict::Fine | Verdict::Probe | Verdict::Stalled => {}
             Verdict::OverCpu => self.kill(Exit::CpuLimit),

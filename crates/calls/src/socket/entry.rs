@@ -192,7 +192,9 @@ impl Entry<'_> {
         let owner = loop {
             match caller::start(self.node, &call, &line, &first).await {
                 // It carries no message, and a process lets a socket be joined only once.
-                Err(failure) if [Failure::OVERLOADED, Failure::LOST, Failure::RESET].contains(&failure) => {
+                Err(failure)
+                    if [Failure::OVERLOADED, Failure::LOST].contains(&failure) || failure.is_reset() =>
+                {
                     sleep(OVERLOAD_PAUSE).await;
                 }
                 callee => break self.reach(callee?, REQUEST, junction.received),

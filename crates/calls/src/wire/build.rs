@@ -90,8 +90,9 @@ impl<'a> Builder<'a> {
             Severity::Retryable => 2,
         };
         let [reason, _trace] = self.structure(slot, &[kind << 32]);
-        // The prefix is how workerd knows that the text may be shown to JavaScript.
-        self.text(reason, &format!("jsg.Error: {}", failure.message));
+        // The prefixes are how workerd knows that an object was reset, and that the text may be shown to JavaScript.
+        let broken = if failure.is_reset() { "broken.dropped; " } else { "" };
+        self.text(reason, &format!("{broken}jsg.Error: {}", failure.message));
     }
 
     /// Exports one capability in a payload's table.

@@ -2,6 +2,7 @@
 
 mod crowding;
 mod ends;
+mod errors;
 mod guests;
 mod kept;
 mod lobbies;

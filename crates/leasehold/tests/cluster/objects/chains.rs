@@ -199,7 +199,7 @@ impl Shop {
         let outcomes = join_all((0..CARTS).map(|cart| call(&app, format!("/outcomes/{cart}")))).await;
         let is_unpaid = |order: &&Order| {
             let outcome = &outcomes[order.cart as usize][order.id.to_string()];
-            let is_reset = |error: &Value| error.as_str().unwrap().contains("reset because it moved");
+            let is_reset = |error: &Value| error.as_str().unwrap().contains("Durable Object reset because");
             match outcome.as_array().map(Vec::as_slice) {
                 Some([paid]) if paid == "paid" => false,
                 Some([]) => true,
