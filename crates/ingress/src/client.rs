@@ -1,12 +1,15 @@
 //! Tells a function who its client is. What a client says of itself is believed only when it
 //! comes through a trusted proxy, and headers that the platform sets are never the client's.
 
-use std::net::{IpAddr, SocketAddr};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Once,
+};
 
 use axum::body::Body;
 use http::{
     HeaderMap, HeaderName, HeaderValue, Request, Uri, Version,
-    header::{COOKIE, HOST},
+    header::{COOKIE, FORWARDED, HOST},
     uri::{Authority, Scheme},
 };
 use ipnet::IpNet;
@@ -63,6 +66,19 @@ fn hop_address(hop: &str) -> Option<IpAddr> {
     hop.parse().ok().map(|with_port: SocketAddr| with_port.ip()).or_else(bare).map(|it| it.to_canonical())
 }
 
+fn is_private(address: IpAddr) -> bool {
+    match address.to_canonical() {
+        // The last is 100.64.0.0/10, which clouds and overlay networks use.
+        IpAddr::V4(it) => {
+            it.is_private()
+                || it.is_loopback()
+                || it.is_link_local()
+                || matches!(it.octets(), [100, 64..128, ..])
+        }
+        IpAddr::V6(it) => it.is_unique_local() || it.is_loopback() || it.is_unicast_link_local(),
+    }
+}
+
 /// Whether the client is on this machine, and no proxy there says that it speaks for another.
 pub(crate) fn is_local(connection: Connection, headers: &HeaderMap) -> bool {
     let marks = ["forwarded", "via", "x-forwarded-for", "x-forwarded-host", "x-real-ip", "cf-connecting-ip"];
@@ -73,11 +89,12 @@ pub(crate) struct ClientIdentifier {
     trusted_proxies: Vec<IpNet>,
     locator: Locator,
     region: String,
+    warning: Once,
 }
 
 impl ClientIdentifier {
     pub fn new(trusted_proxies: Vec<IpNet>, locator: Locator, region: &str) -> Self {
-        Self { trusted_proxies, locator, region: region.into() }
+        Self { trusted_proxies, locator, region: region.into(), warning: Once::new() }
     }
 
     /// Gives the request an absolute URL, the platform's headers and its `cf` object.
@@ -128,6 +145,24 @@ impl ClientIdentifier {
         headers.insert(VISITOR, HeaderValue::from_static(visitor));
         headers.insert(FORWARDED_PROTO, HeaderValue::from_static(proto));
         Ok(())
+    }
+
+    /// All of a balancer's clients would have its address, and so pass any allow list that one passes. A node that has been told
+    /// of no proxy therefore refuses what looks like one. A client outside can't make it do that, nor be believed.
+    pub fn check_proxy(&self, peer: IpAddr, headers: &HeaderMap) -> Result<(), Refusal> {
+        let names_a_client =
+            [FORWARDED_FOR, REAL_IP, FORWARDED].iter().any(|name| headers.contains_key(name));
+        if !names_a_client || self.trusts(peer) {
+            return Ok(());
+        }
+        metrics::counter!("leasehold_untrusted_proxy_requests_total").increment(1);
+        if !is_private(peer) {
+            return Ok(());
+        }
+        self.warning.call_once(|| {
+            tracing::warn!(%peer, "a proxy is not listed in trusted-proxy, so its clients can't be told apart");
+        });
+        if self.trusted_proxies.is_empty() { Err(Refusal::UnknownProxy) } else { Ok(()) }
     }
 
     fn trusts(&self, address: IpAddr) -> bool {
@@ -207,6 +242,28 @@ mod tests {
         assert_eq!(request.headers()["cf-connecting-ip"], "192.0.2.7");
         assert!(!request.headers().contains_key("x-forwarded-for"));
         assert!(!request.headers().contains_key("leasehold-version"));
+    }
+
+    #[test]
+    fn a_private_proxy_is_refused_until_the_node_has_been_told_of_its_proxies() {
+        let is_served = |trusted: &[&str], peer: &str, header| {
+            let trusted = trusted.iter().map(|it| it.parse().unwrap()).collect();
+            let headers = HeaderMap::from_iter([(header, HeaderValue::from_static("192.0.2.7"))]);
+            ClientIdentifier::new(trusted, Locator::default(), "")
+                .check_proxy(peer.parse().unwrap(), &headers)
+                .is_ok()
+        };
+        for peer in ["10.0.0.1", "127.0.0.1", "100.64.0.1", "fd00::1", "::ffff:192.168.0.1"] {
+            assert!(
+                [FORWARDED_FOR, REAL_IP, FORWARDED].iter().all(|it| !is_served(&[], peer, it.clone())),
+                "{peer}"
+            );
+            assert!(
+                is_served(&[], peer, COOKIE) && is_served(&["10.0.0.0/8"], peer, FORWARDED_FOR),
+                "{peer}"
+            );
+        }
+        assert!(is_served(&[], "192.0.2.1", FORWARDED_FOR));
     }
 
     #[test]

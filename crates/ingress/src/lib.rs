@@ -154,6 +154,10 @@ impl Ingress {
             }
             let mark = hops_left.and_then(|_| marked_depth(request.headers()));
             let is_developer = self.is_dev && is_local(connection, request.headers());
+            // A function may pass its visitor's headers on, and a developer may use a tunnel.
+            if hops_left.is_none() && !self.is_dev {
+                self.identifier.check_proxy(connection.peer, request.headers())?;
+            }
             self.identifier.introduce(connection, ray.clone(), &mut request)?;
             let (url, headers) = (request.uri(), request.headers());
             let find = || resolve(&self.member.catalog(), &self.base_domain, is_developer, url, headers);

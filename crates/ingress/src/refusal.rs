@@ -18,6 +18,10 @@ pub(crate) enum Refusal {
     HeadersTooLarge,
     #[error("The body is larger than 100 MiB.")]
     BodyTooLarge,
+    #[error(
+        "This request came through a proxy that the node has not been told of. Its operator must list it in `trusted-proxy`."
+    )]
+    UnknownProxy,
     #[error("No function is deployed for this host and path.")]
     NoFunction,
     #[error("This function's tenant is suspended.")]
@@ -54,6 +58,7 @@ impl IntoResponse for Refusal {
             Self::UrlTooLong => StatusCode::URI_TOO_LONG,
             Self::HeadersTooLarge => StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::UnknownProxy => StatusCode::INTERNAL_SERVER_ERROR,
             Self::NoFunction => StatusCode::NOT_FOUND,
             Self::Suspended => StatusCode::FORBIDDEN,
             Self::NodeLost | Self::OriginLost => StatusCode::BAD_GATEWAY,

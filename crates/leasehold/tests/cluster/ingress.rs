@@ -68,6 +68,16 @@ async fn a_client_cannot_forge_who_it_is() {
     assert_eq!(seen["cf"]["tlsClientAuth"]["certPresented"], "0");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_balancer_that_is_not_listed_is_refused() {
+    let fleet = leasehold_testbed::Fleet::start(1, 1).await;
+    let app = fleet.deploy(Script::new("echo", ECHO)).await;
+    app.get("/").await.ok();
+    let refusal = Reply::to(app.request(Method::GET, "/").header("x-forwarded-for", "192.0.2.1")).await;
+    assert!(refusal.status == 500 && refusal.text().contains("`trusted-proxy`"), "{}", refusal.text());
+    assert_eq!(fleet.metric(&fleet.nodes[0], "leasehold_untrusted_proxy_requests_total").await, 1.0);
+}
+
 #[tokio::test]
 async fn a_trusted_proxy_names_the_client() {
     let cluster = Dev::nodes(1).env("LEASEHOLD_TRUSTED_PROXY", "127.0.0.0/8").start().await;
