@@ -162,6 +162,9 @@ function isAtHand(request) {
   return isShorter;
 }
 
+/** @param {Request} request It has a body. */
+export const isInMemory = (request) => lengthOf(/** @type {ReadableStream} */ (request.body)) !== undefined && isAtHand(request);
+
 /**
  * workerd may go on relaying a response after the request or object that fetched it has gone. The body that it was
  * sending would then just end. A response that passes through a pipe ends with it instead, and so cancels the `fetch`.

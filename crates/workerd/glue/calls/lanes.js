@@ -85,6 +85,7 @@ export function keepRequestsWith(keep) {
  * @typedef {object} Route
  * @property {string} target
  * @property {number} stub Tells stubs apart. Zero for one whose calls keep no order.
+ * @property {import("leasehold:retries").Retries} [retries] Present if its calls may be sent again.
  * @property {Lane | undefined} lane The latest, unless all its calls are known to have started.
  * @property {Map<Lane, number>} [unsent] Its fetches that may not have set out, each with the last block that it doesn't wait for.
  */

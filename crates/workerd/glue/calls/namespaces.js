@@ -7,12 +7,14 @@
 
 import { hmac, sha256 } from "leasehold:digest";
 import { create, defineProperty, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
+import { retriesFor } from "leasehold:retries";
 import { NOTHING, connectStubs, objectStub } from "leasehold:stubs";
 
 /**
  * @typedef {object} Namespace
  * @property {string} id The namespace's id in the catalog, which is also its `uniqueKey`.
  * @property {DurableObjectNamespace} native
+ * @property {boolean} isForeign Whether its class is another function's.
  * @property {string} [jurisdiction]
  */
 
@@ -52,7 +54,7 @@ export function setUp(bindings) {
     fetch: uncurry(bindings.gateway.fetch),
   };
   for (const id of bindings.namespaces) {
-    const namespace = { id, native: bindings[id], jurisdiction: undefined };
+    const namespace = { id, native: bindings[id], isForeign: bindings.foreign.includes(id), jurisdiction: undefined };
     byId.set(id, namespace);
     byFingerprint.set(fingerprint(namespace.native), namespace);
   }
@@ -144,18 +146,34 @@ function digitsOf(namespace, id) {
   return hex;
 }
 
+/**
+ * @param {Namespace} namespace
+ * @param {DurableObjectId} id
+ * @param {string} hex
+ * @param {any} options
+ */
+function stubFor(namespace, id, hex, options) {
+  const retry = options?.retry;
+  // workerd checks the limits. It starts no instance for a stub that is never called.
+  if (retry !== undefined) native.get(namespace.native, id, { retry });
+  return objectStub(namespace.id, id, hex, retriesFor(retry, namespace.isForeign));
+}
+
 const methods = {
-  /** @param {DurableObjectId} id */
-  get(id) {
+  /**
+   * @param {DurableObjectId} id
+   * @param {unknown} [options]
+   */
+  get(id, options = undefined) {
     const namespace = namespaceOf(this);
-    return objectStub(namespace.id, id, digitsOf(namespace, id));
+    return stubFor(namespace, id, digitsOf(namespace, id), options);
   },
 
   /** @param {unknown[]} args */
   getByName(...args) {
     const namespace = namespaceOf(this);
     const id = confine(namespace, namespace.jurisdiction, native.idFromName(namespace.native, ...args));
-    return objectStub(namespace.id, id, native.hex(id));
+    return stubFor(namespace, id, native.hex(id), args[1]);
   },
 
   /** @param {unknown[]} args */

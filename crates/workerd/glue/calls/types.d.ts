@@ -18,6 +18,8 @@ type SetupBindings = NodeBindings & {
   /** One proves that orders are the node's. The other tells them from clients' requests to an object. */
   secrets: { orders: string; objects: string };
   namespaces: string[];
+  /** Those whose classes are other functions'. */
+  foreign: string[];
   jurisdictions: Record<string, string>;
 } & Record<string, any>;
 
@@ -27,6 +29,7 @@ declare module "cloudflare-internal:workers" {
     DurableObject: { prototype: object };
     RpcTarget: { prototype: object };
     onHibernate: symbol;
+    retryable(...methods: Function[]): void;
     waitUntil(work: Promise<unknown>): void;
   };
   export default workers;

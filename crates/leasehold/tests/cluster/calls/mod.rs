@@ -9,6 +9,7 @@ mod lobbies;
 mod lost_folder;
 mod missed;
 mod odd_guests;
+mod retries;
 pub mod scripts;
 mod shops;
 mod sockets;

@@ -1,0 +1,89 @@
+// Each call waits for ever in its first run, and the test cuts them all.
+
+import { retryable } from "cloudflare:durable-objects";
+import { DurableObject, RpcTarget } from "cloudflare:workers";
+
+class Receipt extends RpcTarget {
+  total() {
+    return 7;
+  }
+}
+
+class Base extends DurableObject {
+  static {
+    retryable(this.prototype.set, this.prototype.fetch, this.prototype.overridden, this.prototype.throws, this.prototype.receipt);
+  }
+
+  async set(name, value) {
+    const runs = (this.ctx.storage.kv.get(name) ?? 0) + 1;
+    this.ctx.storage.kv.put(name, runs);
+    if (runs === 1) await scheduler.wait(60_000);
+    return value;
+  }
+
+  add(name) {
+    return this.set(name, "added");
+  }
+
+  async fetch(request) {
+    return Response.json(await this.set(request.headers.get("name"), await request.text()));
+  }
+
+  throws(name) {
+    this.ctx.storage.kv.put(name, (this.ctx.storage.kv.get(name) ?? 0) + 1);
+    throw Object.assign(new Error("Its own"), { retryable: true });
+  }
+
+  async receipt(name) {
+    await this.set(name);
+    return new Receipt();
+  }
+
+  overridden() {}
+
+  runs() {
+    return Object.fromEntries(this.ctx.storage.kv.list());
+  }
+}
+
+export class Cart extends Base {
+  overridden(name) {
+    return this.add(name);
+  }
+}
+
+const post = (name, body) => ({ method: "POST", headers: { name }, body });
+const json = (answer) => answer.then((response) => response.json());
+const calls = {
+  marked(cart, name) {
+    const seats = [1];
+    const call = cart().set(name, { seats });
+    seats.push(2);
+    return call;
+  },
+  fetch: (cart, name) => json(cart().fetch("http://cart/", post(name, "text"))),
+  request: (cart, name) => json(cart().fetch(new Request("http://cart/", post(name, "text")))),
+  async result(cart, name) {
+    const receipt = cart().receipt(name);
+    await receipt;
+    return receipt.total();
+  },
+  unmarked: (cart, name) => cart().add(name),
+  overridden: (cart, name) => cart().overridden(name),
+  throws: (cart, name) => cart().throws(name),
+  off: (cart, name) => cart({ maxRetries: 0 }).set(name),
+  callback: (cart, name) => cart().set(name, () => {}),
+  stream: (cart, name) => json(cart().fetch("http://cart/", post(name, new Blob(["text"]).stream()))),
+  pipelined: (cart, name) => cart().receipt(name).total(),
+  tooMany: (cart) => cart({ maxRetries: 11 }),
+};
+
+export default {
+  async fetch({ url }, env) {
+    const cart = (retry) => env.CARTS.getByName("one", { retry: { timeoutMs: 60_000, ...retry } });
+    if (url.endsWith("runs")) return Response.json(await cart().runs());
+    const run = async (name) => calls[name](cart, name);
+    const outcome = async (name) => [name, await run(name).catch((error) => (error.retryable ? "retryable" : error.name))];
+    return Response.json(Object.fromEntries(await Promise.all(Object.keys(calls).map(outcome))));
+  },
+};

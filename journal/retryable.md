@@ -1,0 +1,22 @@
+# A marked method is sent again by its caller's glue
+
+`retryable()` was accepted and did nothing, so a method that Cloudflare would repeat failed when its node was lost. Our stubs don't use workerd's own retries, and workerd doesn't say what is marked.
+
+| Where to retry | Verdict |
+| --- | --- |
+| In the caller's node, which has the call's first frames | The program would see nothing of it. But the node would have to decode payloads to find streams and stubs, keep every call's frames to its end, and renumber what was pipelined |
+| In the glue, by a list of marked names that is saved with the version | A new stored field, and a caller's list is stale after the very deploy that cut its call |
+| In the glue, with a header on the retry that the object checks | An owner of 0.5 ignores the header, and would run an unmarked `fetch` twice during a roll |
+| **In the glue, which first asks the object** | Built. An owner that doesn't know the question gives an error, and that means no retry |
+
+**What it costs.** The arguments must be copied before the program changes them, and the RPC's promise must be wrapped. A function that marks nothing and calls only its own classes does neither. We have not timed the others.
+
+**How it could break "at most once".** A retry needs the object's own yes, from the code that runs after the failure. A second deploy that removes the mark between that answer and the retry would let the new method run once after the old, marked one.
+The gate, the fence and the order of first attempts are untouched: a retry is an ordinary call.
+
+**Beyond Cloudflare's page.** It retries no error that comes after the request has reached the object. Moves are far more common here, and a marked method is safe to repeat, so a reset by a move or a deploy is retried too.
+
+**Left.** The question is an RPC, so a class that doesn't extend `DurableObject` can't answer. A retry that is given up at its deadline is not cancelled.
+Telling whether a `Request`'s body is in memory takes the length from a stream that the program made, so only a function that has marks does that.
+
+**Tests.** `only_a_marked_call_is_sent_again_when_its_node_dies`, `only_a_marked_call_of_another_function_is_sent_again_when_a_deploy_cuts_it`.
