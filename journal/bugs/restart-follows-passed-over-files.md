@@ -1,4 +1,4 @@
-# A restart followed files that the cluster had gone on without (one case is open)
+# A restart followed files that the cluster had gone on without
 
 **Found by** a model tester of the operator's tools, on real processes. It was in no release.
 
@@ -12,7 +12,7 @@
 
 **Test.** `a_restart_follows_none_of_the_files_that_were_found_too_late`.
 
-**What is left.** If the bucket returns only while the cluster is stopped, nothing is marked, and the next leader follows the latest trace. `a_log_bucket_that_returns_during_a_stop_undoes_no_write` is expected to fail. We built neither of these:
+**What this left.** If the bucket returned only while the cluster was stopped, nothing was marked, and the next leader followed the latest trace. [Descent](../descent.md) has since closed that. We built neither of these:
 
 | Option | The catch |
 | --- | --- |

@@ -1,4 +1,4 @@
-# An old note led a cluster back to writes that it had given up (one case is open)
+# An old note led a cluster back to writes that it had given up
 
 **Found by** a model tester of the operator's tools, on real processes. It was in no release.
 
@@ -23,5 +23,4 @@ An idle leader with no node saves slots too, so it passes for one that has serve
 
 **Tests.** `a_late_nodes_note_undoes_no_write_of_an_accepted_copy` and `a_waiting_nodes_note_undoes_no_write_of_a_copy_that_is_accepted_as_it_serves`.
 
-**What is left.** A copy that has served, and is then stopped and accepted, looks like one that was just made. A note still leads it to the abandoned writes: `a_copy_that_has_served_before_it_is_accepted_keeps_its_writes` is expected to fail.
-To tell the two apart, the log bucket would have to record which of the control bucket's terms it descends from. We have not built that.
+**What this left.** A copy that had served, and was then stopped and accepted, looked like one that was just made. [Descent](../descent.md) has since closed that.

@@ -2,7 +2,7 @@
 
 use leasehold_bucket::{BucketUrl, Buckets};
 use leasehold_model::{Env, ShardId};
-use leasehold_storage::{Fault, SweptBy, Trace, Traces};
+use leasehold_storage::{Descents, Fault, SweptBy, Trace, Traces};
 use serde::{Deserialize, Serialize};
 
 use crate::{Span, StateVersion};
@@ -10,6 +10,8 @@ use crate::{Span, StateVersion};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
     traces: Vec<(Span, Trace)>,
+    #[serde(default)]
+    pub descents: Descents,
     /// The map's, when traces were last deleted there.
     pub swept_by: StateVersion,
     /// The log buckets that it mentions.
@@ -27,7 +29,9 @@ impl Survey {
         );
         let mentioned =
             mentioned.map_err(|cause| Fault::Unavailable(format!("{}: {cause}", bucket.url())))?;
-        Ok(Self { traces: Span::gather_by(traces?.0), swept_by: StateVersion(version), mentioned })
+        let (lines, descents) = traces?;
+        let traces = lines.into_iter().flat_map(|line| Span::gather_by(line.0)).collect();
+        Ok(Self { traces, descents, swept_by: StateVersion(version), mentioned })
     }
 
     pub fn traces(&self) -> impl Iterator<Item = (ShardId, Trace)> {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::{
-    Shared, duties,
+    Shared, ancestors, duties,
     election::{HeadStart, Sighting},
     feed::Feed,
     lengths::Lengths,
@@ -29,7 +29,7 @@ use super::{
     uploads::Uploads,
     vouching::Vouching,
 };
-use crate::leader::{LONGEST_MOVE, Leader};
+use crate::leader::{Ancestors, LONGEST_MOVE, Leader};
 
 /// Slots in flight. A slow store then delays each answer, but not the heartbeats.
 const WINDOW: usize = 32;
@@ -80,18 +80,21 @@ pub(super) async fn lead(
     // With this flaw, a standby that lost the claim leads too, from a log of its own.
     let log_term = if flaw("two-leaders") && !is_winner(shared, claim).await { Term(claim.id) } else { term };
     let writer = log_of(env, bucket, log_term).writer(WINDOW);
-    let Recovered {
-        state,
-        resignations,
-        silences,
-        quorum,
-        rivals,
-        lengths,
-        feed,
-        sealed,
-        anchors,
-        inheritance,
-    } = tokio::select! {
+    let (
+        Recovered {
+            state,
+            resignations,
+            silences,
+            quorum,
+            rivals,
+            lengths,
+            feed,
+            sealed,
+            anchors,
+            inheritance,
+        },
+        ancestors,
+    ) = tokio::select! {
         biased;
         Deposed = show_life(env, &writer) => return,
         () = until(&shared.stopping, |stopping| *stopping) => return,
@@ -107,6 +110,7 @@ pub(super) async fn lead(
     let last_entry = sighting.filter(|seen| matches!(&sealed[..], [log] if log.end() <= seen.slot.next()));
     let mut leader = Leader::new(env.now(), term, state.clone(), resignations, &silences)
         .doubting()
+        .descending(claim.id, ancestors)
         .after_slow_store(Some(env.now()).filter(|now| *now - won_at > EXPIRY).or(held_up_at))
         .with_no_renewal_since(last_entry.map(|seen| seen.at))
         .with_rivals(rivals, quorum)
@@ -162,7 +166,7 @@ pub(super) async fn lead(
 
 /// An unreadable state keeps the term for a while, in case the file is put back. Giving it up at
 /// once would have the coordinators use up a term a second.
-async fn prepare(shared: &Shared, term: Term, head_start: HeadStart) -> Option<Recovered> {
+async fn prepare(shared: &Shared, term: Term, head_start: HeadStart) -> Option<(Recovered, Ancestors)> {
     let Shared { env, buckets, .. } = shared;
     let mut early = head_start.await;
     for attempt in 0..120 {
@@ -180,7 +184,11 @@ async fn prepare(shared: &Shared, term: Term, head_start: HeadStart) -> Option<R
                     recovered.feed.set_snapshot(recovered.state.version, snapshot);
                 }
                 shared.warm.lock().take();
-                return Some(recovered);
+                let ancestors = match recovered.state.format() < Format::V0_6 {
+                    true => ancestors::read(env, buckets.control(), term).await,
+                    false => Ancestors::default(),
+                };
+                return Some((recovered, ancestors));
             }
             Err(error) if attempt % 10 == 0 => tracing::error!(term = term.0, %error, "can't lead"),
             Err(_) => {}

@@ -7,6 +7,7 @@
 //! recovery, the log and answers. Time, tasks and randomness come only from an [`Env`], so the
 //! simulation runs this code unchanged.
 
+mod ancestors;
 mod answer;
 mod duties;
 mod election;

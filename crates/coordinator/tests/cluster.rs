@@ -1,6 +1,8 @@
 //! Coordinators and members in one process, on a bucket in memory and paused time.
 //! The simulation adds faults; these tests state what callers may rely on.
 
+#[path = "cluster/forks.rs"]
+mod forks;
 #[path = "cluster/lost_files.rs"]
 mod lost_files;
 #[path = "cluster/quiet_nodes.rs"]

@@ -78,6 +78,7 @@ impl Holder {
         }
         if !new.is_empty() {
             step("assigned", new.iter().map(|assignment| assignment.shard));
+            self.storage.descend(map.descent.clone());
             self.storage.adopt(new);
         }
     }

@@ -3,7 +3,9 @@
 use std::fmt::Debug;
 
 use crate::{
-    format::{AlarmBlock, Assigned, Checkpoint, Framed, IndexBlock, Manifest, Patch, Segment, Sheet, frame},
+    format::{
+        AlarmBlock, Assigned, Checkpoint, Descent, Framed, IndexBlock, Manifest, Patch, Segment, Sheet, frame,
+    },
     node::scribes::format::{Bundle, Delivery, Message, Released, SharedSlot},
 };
 
@@ -23,6 +25,7 @@ pub fn formats(input: &[u8]) {
     read::<Manifest>(input);
     read::<Checkpoint>(input);
     read::<Assigned>(input);
+    read::<Descent>(input);
     read::<Segment>(input);
     read::<SharedSlot>(input);
     read::<Released>(input);

@@ -24,7 +24,7 @@ mod times;
 
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
-pub use format::{MAX_FILE_BYTES, PAGE_BYTES, STATE_PREFIX};
+pub use format::{Descent, MAX_FILE_BYTES, PAGE_BYTES, STATE_PREFIX, TermId};
 pub use holdings::Remains;
 pub use node::{
     Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Size, Sizes,
@@ -32,7 +32,7 @@ pub use node::{
 };
 pub use packs::{IndexLimits, Unreachable};
 pub use recovery::{
-    Archive, Assignment, BackedUp, Checked, Estate, EstateId, Finding, Known, Portion, Problems, Roots,
-    Stage, SweepError, Swept, SweptBy, Tenure, Trace, Traces, erase_log, settle, sweep, unless_down,
+    Archive, Assignment, BackedUp, Checked, Descents, Estate, EstateId, Finding, Known, Portion, Problems,
+    Roots, Stage, SweepError, Swept, SweptBy, Tenure, Trace, Traces, erase_log, settle, sweep, unless_down,
 };
 pub use restore::ON_DEMAND_BYTES;

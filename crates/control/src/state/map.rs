@@ -11,7 +11,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation, Jurisdiction, ShardId, flaw};
-use leasehold_storage::{EstateId, Tenure};
+use leasehold_storage::{Descent, EstateId, Tenure, TermId};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, RangeMap, Span, StateVersion, holdings::Holdings};
@@ -75,6 +75,9 @@ pub struct Holding {
     pub is_urgent: bool,
     /// Who is meant to get the shard once it has left.
     pub heir: Option<Incarnation>,
+    /// The term in which the shard was last given out to be served. Only files that descend from it may replace it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term: Option<TermId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +102,9 @@ pub struct Map {
     pub holdings: Holdings,
     /// Where each shard's state was when its epoch began. `None` means that it was empty.
     pub sources: RangeMap<Option<EstateId>>,
+    /// It is empty before format 5.
+    #[serde(default, skip_serializing_if = "Descent::is_empty")]
+    pub descent: Descent,
     /// These two hold the [format](Self::format).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     allows_scribes: bool,
@@ -132,8 +138,23 @@ impl Map {
                 self.rehomings.remove(&group);
             }
             Change::Rehome(group, ref rehoming) => drop(self.rehomings.insert(group, rehoming.clone())),
-            Change::Assign(span, owner, epoch) => {
-                self.holdings.update(span, |_| Holding { owner: Some(owner), epoch, ..Holding::default() });
+            Change::Assign(span, owner, epoch) | Change::Reinstate(span, owner, epoch) => {
+                let term = self.descent.last().filter(|_| matches!(change, Change::Assign(..)));
+                self.holdings.update(span, |old| Holding {
+                    owner: Some(owner),
+                    epoch,
+                    term: term.or(old.term),
+                    ..Holding::default()
+                });
+            }
+            Change::Descend(ref descent) => {
+                if self.descent.is_empty() {
+                    let served = self.live_nodes().flat_map(|node| self.runs_of(node.incarnation));
+                    for (span, holding) in Vec::from_iter(served) {
+                        self.holdings.update(span, |_| Holding { term: descent.last(), ..holding });
+                    }
+                }
+                self.descent = descent.clone();
             }
             Change::Recall(span, heir) | Change::RecallAtOnce(span, heir) => {
                 let is_urgent = matches!(change, Change::RecallAtOnce(..));

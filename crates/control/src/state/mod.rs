@@ -14,7 +14,7 @@ use leasehold_model::{
     Epoch, Format, GroupId, Incarnation, TenantId,
     catalog::{Catalog, Conflict, Transaction},
 };
-use leasehold_storage::EstateId;
+use leasehold_storage::{Descent, EstateId};
 use serde::{Deserialize, Serialize};
 
 pub use self::{map::Map, ranges::RangeMap};
@@ -56,6 +56,10 @@ pub enum Change {
     RecallAtOnce(Span, Option<Incarnation>),
     /// The group is to have another home. It keeps the old one until it is [opened](Self::Open) there.
     Rehome(GroupId, Rehoming),
+    /// Later assignments are of this descent's last term. The first also gives that term to the shards that are being served.
+    Descend(Descent),
+    /// An [assignment](Self::Assign) that the state had lost, and that the nodes' files show. The shards keep their term.
+    Reinstate(Span, Incarnation, Epoch),
 }
 
 impl Change {
@@ -67,7 +71,7 @@ impl Change {
         match *self {
             Self::AllowScribes => Format::V0_3,
             Self::Raise(format) => format,
-            Self::Rehome(..) => Format::V0_6,
+            Self::Rehome(..) | Self::Descend(_) | Self::Reinstate(..) => Format::V0_6,
             Self::Vouch(_) | Self::RecallAtOnce(..) => Format::V0_4,
             Self::Open(group, _) if group.0 >= GroupId::count_in(Format::V0_3) => Format::V0_4,
             _ => Format::FIRST,

@@ -53,6 +53,17 @@ impl Surveyor {
     /// earlier one, which is just as far from this state.
     async fn pass_over(&self, mut late: Vec<Trace>) {
         let Leadership { env, buckets, core, .. } = &*self.leadership;
+        if late.is_empty() {
+            return;
+        }
+        // The next leader leaves out a whole file, whose other shards this one may have yet to follow.
+        while !core.lock().leader.trusts_state() {
+            env.sleep(HEARTBEAT).await;
+        }
+        let ((), followed) = self.leadership.decide(|_, _| ());
+        if self.leadership.saved(followed).await.is_err() {
+            return;
+        }
         while !late.is_empty() {
             for trace in &late {
                 _ = trace.pass_over(env, buckets).await;

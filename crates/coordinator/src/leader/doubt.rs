@@ -5,7 +5,8 @@
 //! surveyed the buckets for [traces](leasehold_storage::Trace). Meanwhile it assigns nothing, settles nobody and doesn't sweep.
 //!
 //! If the traces are ahead of the map, it follows them: it records the owners and estates that it had missed, and the
-//! usual settlings do the rest. The buckets that it knows mention those that it has missed.
+//! usual settlings do the rest. The buckets that it knows mention those that it has missed. It passes over the traces of
+//! [another line](super::descent).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -168,7 +169,7 @@ impl Leader {
         survey.filter(|survey| **survey == Reading::Running).map(|it| *it = Reading::Stuck).is_some()
     }
 
-    /// Returns the traces that come too late, since their shards have been given out again.
+    /// Returns the traces that come too late, since their shards have been given out again, in this term or an earlier one.
     pub fn surveyed(&mut self, now: Tick, bucket: Option<BucketUrl>, survey: &Survey) -> Vec<Trace> {
         survey.mentioned.iter().for_each(|url| self.learn_of(url, bucket.is_some()));
         let (map, traces) = (self.state.map.clone(), survey.traces());
@@ -183,7 +184,9 @@ impl Leader {
             if !trace.is_ahead_of(known) {
                 let ends_it = (Some(trace.owner()), trace.epoch) == (present.owner, present.epoch);
                 unreported.extend((ends_it && trace.stage == Stage::Left).then_some((shard, trace)));
-            } else if present.epoch == known.epoch {
+            } else if present.epoch == known.epoch
+                && self.ancestors.allow(&doubt.known, shard, &trace, survey)
+            {
                 doubt.ahead.note(shard, trace);
             } else {
                 late.insert(trace);
@@ -224,7 +227,7 @@ impl Leader {
             Span::gather_by(new.map(|(shard, it)| (shard, (it, map.holdings.get(shard)))))
         {
             self.record(Change::Vacate(span, trace.source()));
-            self.record(Change::Assign(span, trace.owner(), trace.epoch));
+            self.record(self.reinstatement(span, trace.owner(), trace.epoch));
             if holding.leaving {
                 self.record(Change::Recall(span, holding.heir));
             }
@@ -248,7 +251,7 @@ impl Leader {
                 self.recover(Change::Open(group, String::new()));
             }
             if trace.stage == Stage::Left {
-                self.recover(Change::Assign(*span, owner, trace.epoch));
+                self.recover(self.reinstatement(*span, owner, trace.epoch));
                 self.recover(Change::Vacate(*span, trace.source()));
                 continue;
             }
@@ -257,7 +260,7 @@ impl Leader {
                 self.doubt.iter_mut().for_each(|doubt| _ = doubt.unsettled.insert(owner));
             }
             self.recover(Change::Vacate(*span, trace.source()));
-            self.recover(Change::Assign(*span, owner, trace.epoch));
+            self.recover(self.reinstatement(*span, owner, trace.epoch));
         }
         self.schedule.hurry();
     }

@@ -73,6 +73,7 @@ impl Leader {
                 self.upgrade.held_at = now;
             } else if now - self.upgrade.held_at >= wait {
                 self.raise(reads);
+                self.descend();
             }
         }
         // Only now, or a pause of this leader's would count as the standbys' absence.

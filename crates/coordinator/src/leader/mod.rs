@@ -6,6 +6,7 @@
 //! take effect, and proves for each answer that no successor had yet sealed this term.
 
 mod buckets;
+mod descent;
 mod doubt;
 mod faults;
 mod format;
@@ -48,6 +49,7 @@ use self::{
 };
 pub(crate) use self::{
     buckets::STEADY,
+    descent::Ancestors,
     format::too_old,
     health::LONGEST_KNOCK,
     rivals::{Quorum, Rival},
@@ -70,6 +72,8 @@ pub(crate) enum Effect {
 
 pub(crate) struct Leader {
     term: Term,
+    claim_id: u64,
+    ancestors: Ancestors,
     state: State,
     unlogged: Vec<Change>,
     effects: Vec<Effect>,
@@ -129,6 +133,8 @@ impl Leader {
         };
         let mut leader = Self {
             term,
+            claim_id: 0,
+            ancestors: Ancestors::default(),
             leases: state.map.live_nodes().map(|node| (node.incarnation, lease(node))).collect(),
             named: state.map.nodes.values().map(|node| (node.name.clone(), node.incarnation)).collect(),
             state,

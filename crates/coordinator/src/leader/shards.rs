@@ -168,6 +168,7 @@ impl Leader {
             epoch = epoch.max(holding.epoch.next());
         }
         self.go_on();
+        self.descend();
         self.end_hold_offs(now, heir, span.group());
         self.rest(now, heir, span);
         self.usages.rest_group(now, span.group());

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Fails the requests for some keys, and every listing if that includes the folder.
-struct Failing(Bucket, fn(&str) -> bool);
+pub struct Failing(pub Bucket, pub fn(&str) -> bool);
 
 impl Failing {
     fn at(&self, key: &str) -> Result<&Bucket, BucketError> {

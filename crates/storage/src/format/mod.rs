@@ -1,5 +1,6 @@
 //! Everything that this crate puts in the bucket. `docs/internals/storage-format.md` lays it out.
 
+mod descent;
 pub mod frame;
 mod index;
 mod manifest;
@@ -14,6 +15,7 @@ mod step;
 pub(crate) mod tests;
 mod wire;
 
+pub use descent::{Descent, TermId};
 pub use frame::Framed;
 pub use index::{Block, Cover, Index};
 pub use manifest::{

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
-    format::{Assigned, Epochs, Framed, Layer, Loss, Manifest, Record},
+    format::{Assigned, Descent, Epochs, Framed, Layer, Loss, Manifest, Record},
     recovery::inherit_or_mend,
     times::{ADOPTION_RETRY_IN_OUTAGE, FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY, SLOW_ADOPTION},
 };
@@ -53,10 +53,25 @@ impl StorageNode {
     async fn note_and_adopt(self: Arc<Self>, source: Option<EstateId>, shards: Epochs) {
         let id = self.pins.lock().new_file();
         let note = Assigned { epochs: shards.clone(), source: source.clone().map(|EstateId(id)| id) };
-        let noting = self.files.write(&self.bucket, id.key(Assigned::PART), note.to_frame()).shared();
+        let noting = async {
+            self.save_descent().await;
+            self.files.write(&self.bucket, id.key(Assigned::PART), note.to_frame()).await;
+        };
+        let noting = noting.shared();
         let adopt = |shards| self.clone().adopt_from(source.clone(), shards, noting.clone());
         let adopting = async { join_all(adopt(shards).await.into_iter().map(adopt)).await };
         futures::join!(noting.clone(), adopting);
+    }
+
+    /// It comes before any trace, since a leader passes over the traces that have none.
+    async fn save_descent(&self) {
+        let mut saved = self.saved_descent.lock().await;
+        let descent = self.descent.lock().clone();
+        if *saved != descent {
+            let id = self.pins.lock().new_file();
+            self.files.write(&self.bucket, id.key(Descent::PART), descent.to_frame()).await;
+            *saved = descent;
+        }
     }
 
     /// Keeps trying shards whose state can't be read, in case the store or the file comes back.

@@ -52,7 +52,7 @@ pub use sizes::{Size, Sizes};
 pub use storage::{Health, ObjectInfo, Options, Storage};
 
 use crate::{
-    Deposed,
+    Deposed, Descent,
     holdings::{Frozen, Holdings},
     packs::{Files, PackWriter},
 };
@@ -93,6 +93,9 @@ struct StorageNode {
     options: Options,
     /// The cluster's, as last heard.
     format: Mutex<Format>,
+    /// The map's, as last heard, and as last saved.
+    descent: Mutex<Descent>,
+    saved_descent: tokio::sync::Mutex<Descent>,
     files: Files,
     bucket: Bucket,
     writer: LogWriter,

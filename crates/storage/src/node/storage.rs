@@ -143,6 +143,8 @@ impl Storage {
             incarnation,
             options,
             bucket,
+            descent: Default::default(),
+            saved_descent: Default::default(),
             opening: Default::default(),
             standing: Default::default(),
             stopped: Default::default(),
@@ -283,6 +285,11 @@ impl Storage {
 
     pub fn has_room(&self) -> bool {
         self.node.has_room(false)
+    }
+
+    /// Says which line of history the next adoptions belong to.
+    pub fn descend(&self, descent: crate::Descent) {
+        *self.node.descent.lock() = descent;
     }
 
     /// Starts taking shards over. Those already held at the same or a later epoch are left alone.

@@ -30,7 +30,7 @@ pub use portion::{Finding, Portion, Problems};
 pub use returned::read_settled_log;
 pub use settle::{Known, erase_log, settle};
 pub use sweep::{Roots, SweepError, Swept, sweep};
-pub use traces::{Stage, SweptBy, Tenure, Trace, Traces};
+pub use traces::{Descents, Stage, SweptBy, Tenure, Trace, Traces};
 
 use crate::{format::FileId, packs::Files};
 

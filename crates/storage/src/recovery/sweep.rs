@@ -170,8 +170,10 @@ pub async fn sweep<F: Future<Output = Option<Roots>>>(
             && (in_transit.iter().any(is_lacked) || elsewhere.any(has_lost));
         let goes =
             |file @ (writer, _)| is_garbage(file) && (!may_be_older || checkpoints.contains_key(&writer));
-        let (garbage, kept): (Vec<_>, Vec<_>) =
-            listing.into_iter().partition(|file| FileId::parse_key(&file.key).is_some_and(goes));
+        let descents = traces::needed_descents(&listing, |node| checkpoints.contains_key(node));
+        let (garbage, kept): (Vec<_>, Vec<_>) = (listing.into_iter()).partition(|file| {
+            FileId::parse_key(&file.key).is_some_and(goes) && !descents.contains(&file.key)
+        });
         let bytes = |files: &[Listed]| files.iter().map(|file| file.size).sum::<u64>();
         swept.kept_files += kept.len() as u64;
         swept.kept_bytes += bytes(&kept);

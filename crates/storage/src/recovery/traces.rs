@@ -8,6 +8,8 @@
 //! ```
 //!
 //! The next may be in another bucket. So a sweep leaves word of its map's version, in place of the traces that it deletes.
+//!
+//! Epochs compare only within one line of history. Each owner's [`Descent`] says which line its traces are from.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use leasehold_bucket::{
     Bucket, BucketError, BucketUrl, Buckets, Listed, identity::SECRET_CHECK, persist_for, read_named,
 };
@@ -26,7 +28,9 @@ use serde::{Deserialize, Serialize};
 use super::{BACKUP_ESTATE, EstateId, Home};
 use crate::{
     Fault,
-    format::{Assigned, Checkpoint, Decoded, Epochs, FileId, Framed, Manifest, PART_BYTES, STATE_PREFIX},
+    format::{
+        Assigned, Checkpoint, Decoded, Descent, Epochs, FileId, Framed, Manifest, PART_BYTES, STATE_PREFIX,
+    },
     packs::{Files, MANIFEST_COPIES},
     times::{BETWEEN_READS, READ_PATIENCE},
 };
@@ -106,9 +110,24 @@ impl Traces {
         }
     }
 
-    /// Reads every checkpoint, estate and note in a bucket, and no log or pack. The only error is an outage.
-    pub async fn survey(env: &Env, buckets: &Buckets, bucket: &Bucket) -> Result<Self, Fault> {
-        Self::matching(&Files::new(env.clone(), buckets.clone()), bucket, |_, _| true).await
+    /// Reads every checkpoint, estate and note in a bucket, and no log or pack. Owners of different descent are kept apart,
+    /// so that one line's epochs don't hide another's. The only error is an outage.
+    pub async fn survey(
+        env: &Env,
+        buckets: &Buckets,
+        bucket: &Bucket,
+    ) -> Result<(Vec<Self>, Descents), Fault> {
+        let files = Files::new(env.clone(), buckets.clone());
+        let listing = list(&files, bucket).await?;
+        let descents = read_descents(env, bucket, &listing).await?;
+        let (mut lines, mut found) = (BTreeMap::<_, Self>::new(), read_all(&files, bucket, &listing));
+        while let Some(traces) = found.try_next().await? {
+            for (shard, trace) in traces.into_iter().flatten() {
+                let line = descents.get(&trace.owner()).map(Descent::last);
+                lines.entry(line).or_default().note(shard, trace);
+            }
+        }
+        Ok((lines.into_values().collect(), descents))
     }
 
     pub(super) async fn matching(
@@ -124,6 +143,36 @@ impl Traces {
         }
         Ok(latest)
     }
+}
+
+/// An owner that has none adopted its shards before the cluster was in format 5.
+pub type Descents = BTreeMap<Incarnation, Descent>;
+
+/// The key of each incarnation's latest descent.
+fn descent_keys(listing: &[Listed]) -> BTreeMap<Incarnation, &str> {
+    let keys = listing.iter().map(|file| file.key.as_str()).filter(|key| key.ends_with(Descent::PART));
+    let in_order = BTreeMap::from_iter(keys.filter_map(|key| Some((FileId::parse_key(key)?, key))));
+    in_order.into_iter().map(|((owner, _), key)| (owner, key)).collect()
+}
+
+/// The descents that a sweep must keep. One outlasts its owner's other files by a sweep, which may be cut short.
+pub(super) fn needed_descents(
+    listing: &[Listed],
+    is_live: impl Fn(&Incarnation) -> bool,
+) -> BTreeSet<String> {
+    let others = listing.iter().filter(|file| !file.key.ends_with(Descent::PART));
+    let writers = BTreeSet::from_iter(others.filter_map(|file| Some(FileId::parse_key(&file.key)?.0)));
+    let keys = descent_keys(listing).into_iter();
+    keys.filter(|(owner, _)| is_live(owner) || writers.contains(owner)).map(|(_, key)| key.into()).collect()
+}
+
+/// One that can't be read excludes no term.
+async fn read_descents(env: &Env, bucket: &Bucket, listing: &[Listed]) -> Result<Descents, Fault> {
+    let reads = descent_keys(listing).into_iter().map(|(owner, key)| {
+        let reading = read(env.clone(), bucket.clone(), vec![key.into()], Descent::from_frame);
+        reading.map_ok(move |found| (owner, found.flatten().unwrap_or(Descent::since(u64::MAX))))
+    });
+    stream::iter(Vec::from_iter(reads)).buffered(READS_IN_FLIGHT).try_collect().await
 }
 
 /// The version of the map by which a bucket was last swept.
@@ -214,53 +263,58 @@ fn read_all(
         // A restored cluster counts its epochs anew.
         let is_restored = id.bucket.is_none() && number == BACKUP_ESTATE;
         (!is_restored && size(id.key(PASSED_OVER)).is_none())
-            .then(|| read(files.env.clone(), bucket.clone(), id, copies))
+            .then(|| read_traces(files.env.clone(), bucket.clone(), id, copies))
     });
     stream::iter(Vec::from_iter(reads)).buffered(READS_IN_FLIGHT)
 }
 
-/// MinIO answers for a rotten file as for an outage. One that keeps failing while the store answers shows nothing.
-async fn read(env: Env, bucket: Bucket, id: FileId, copies: Vec<String>) -> Result<Found, Fault> {
+async fn read_traces(env: Env, bucket: Bucket, id: FileId, copies: Vec<String>) -> Result<Found, Fault> {
     let file = Arc::new(id);
+    let traces = |(stage, epochs): (Stage, Epochs)| {
+        let trace = |epoch| Trace { epoch, stage: stage.clone(), file: file.clone() };
+        epochs.into_iter().map(|(shard, epoch)| (shard, trace(epoch))).collect()
+    };
+    Ok(read(env, bucket, copies, decode).await?.map(|sound| sound.map(traces).unwrap_or_default()))
+}
+
+/// `None` if no copy was found, and `Some(None)` if none is sound.
+type Read<T> = Option<Option<T>>;
+
+/// MinIO answers for a rotten file as for an outage. One that keeps failing while the store answers counts as damaged.
+async fn read<T>(
+    env: Env,
+    bucket: Bucket,
+    copies: Vec<String>,
+    decode: fn(&[u8]) -> Decoded<T>,
+) -> Result<Read<T>, Fault> {
     for _ in 0..TRIES_WHILE_STORE_ANSWERS {
-        if let Ok(found) = read_once(&env, &bucket, &file, &copies).await? {
+        if let Ok(found) = read_once(&env, &bucket, &copies, decode).await? {
             return Ok(found);
         }
         let probe = || first_answer(&env, 0, || bucket.get(SECRET_CHECK));
         if let Err(outage @ BucketError::Unavailable(_)) = persist_for(&env, READ_PATIENCE, probe).await {
-            return Err(Fault::Unavailable(format!("{}: {outage}", file.stem())));
+            return Err(Fault::Unavailable(format!("{}: {outage}", copies[0])));
         }
         env.sleep(BETWEEN_READS).await;
     }
-    tracing::warn!(file = file.stem(), "the store answers, but not for this file; going on without it");
-    Ok(Some(Vec::new()))
+    tracing::warn!(file = copies[0], "the store answers, but not for this file; going on without it");
+    Ok(Some(None))
 }
 
 /// The outer error is a newer format.
-async fn read_once(
+async fn read_once<T>(
     env: &Env,
     bucket: &Bucket,
-    file: &Arc<FileId>,
     copies: &[String],
-) -> Result<Result<Found, BucketError>, Fault> {
+    decode: fn(&[u8]) -> Decoded<T>,
+) -> Result<Result<Read<T>, BucketError>, Fault> {
     let (mut found, mut failure) = (None, None);
     for key in copies {
-        let frame = match read_named(env, 0, || bucket.get(key)).await {
-            Ok(frame) => frame,
-            Err(BucketError::NotFound) => continue,
-            Err(cause) => {
-                failure = Some(cause);
-                continue;
-            }
-        };
-        match decode(&frame) {
-            Ok((stage, epochs)) => {
-                let trace = |epoch| Trace { epoch, stage: stage.clone(), file: file.clone() };
-                return Ok(Ok(Some(
-                    epochs.into_iter().map(|(shard, epoch)| (shard, trace(epoch))).collect(),
-                )));
-            }
-            Err(cause) => found = Fault::undecodable(key, cause).damage().map(|_| Some(Vec::new()))?,
+        match read_named(env, 0, || bucket.get(key)).await.map(|frame| decode(&frame)) {
+            Ok(Ok(sound)) => return Ok(Ok(Some(Some(sound)))),
+            Ok(Err(cause)) => found = Fault::undecodable(key, cause).damage().map(|_| Some(None))?,
+            Err(BucketError::NotFound) => {}
+            Err(cause) => failure = Some(cause),
         }
     }
     Ok(failure.map_or(Ok(found), Err))

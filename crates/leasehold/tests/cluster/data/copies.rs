@@ -413,14 +413,9 @@ async fn a_waiting_nodes_note_undoes_no_write_of_a_copy_that_is_accepted_as_it_s
     return_to_a_copy_that_has_served(Accepted::AsItServes).await;
 }
 
-/// Nothing shows that the copy has served since it was made.
 #[tokio::test(flavor = "multi_thread")]
-async fn expected_failure_a_copy_that_has_served_before_it_is_accepted_keeps_its_writes() {
-    expected_failure(
-        "abandoned writes came back",
-        return_to_a_copy_that_has_served(Accepted::OnceItHasStopped),
-    )
-    .await;
+async fn a_copy_that_has_served_before_it_is_accepted_keeps_its_writes() {
+    return_to_a_copy_that_has_served(Accepted::OnceItHasStopped).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -476,10 +471,9 @@ async fn a_restart_follows_none_of_the_files_that_were_found_too_late() {
     restart_once_the_log_bucket_is_back(true).await;
 }
 
-/// Only the leader that went on without the bucket knew that it had.
 #[tokio::test(flavor = "multi_thread")]
-async fn expected_failure_a_log_bucket_that_returns_during_a_stop_undoes_no_write() {
-    expected_failure("abandoned writes came back", restart_once_the_log_bucket_is_back(false)).await;
+async fn a_log_bucket_that_returns_during_a_stop_undoes_no_write() {
+    restart_once_the_log_bucket_is_back(false).await;
 }
 
 /// Returns once the leader waits for the log bucket, whose files are then in the folder `.away`.
