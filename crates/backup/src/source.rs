@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future::join_all, stream};
 use leasehold_bucket::{
     Bucket, BucketError, BucketTag, BucketUrl, Buckets,
     identity::{Keyring, enter},
@@ -121,7 +121,7 @@ pub(crate) fn require_current(findings: &[Finding]) -> anyhow::Result<()> {
 }
 
 impl Source {
-    /// The cluster may be running.
+    /// The cluster may be running. While its processes take a bucket for an old copy, so does this.
     pub async fn cluster(control: Bucket) -> anyhow::Result<Self> {
         let (env, url) = (Env::system(), control.url());
         // Reads wait out an outage, which is no way to report a mistyped bucket.
@@ -132,14 +132,22 @@ impl Source {
             Err(BucketError::NotFound) => control.clone(),
             entered => entered.with_context(|| format!("cannot read {url}"))?,
         };
-        let saved = unless_down(&env, &control, read_saved(&env, &control)).await??;
-        let saved = saved.with_context(|| format!("no cluster has used {url}"))?;
+        let read = async || {
+            let saved = unless_down(&env, &control, read_saved(&env, &control)).await??;
+            saved.with_context(|| format!("no cluster has used {url}"))
+        };
+        let (buckets, log_buckets) = (Buckets::new(control.clone()), read().await?.roots.buckets);
+        buckets.become_reader();
+        // A log bucket that fails now is watched when it is first needed.
+        let logs = join_all(log_buckets.iter().map(async |url| buckets.open(url).ok()?.trusted().await.ok()));
+        let (trusted, _) = futures::join!(patiently(|| control.trusted()), logs);
+        trusted.with_context(|| format!("cannot read {url}"))?;
+        let saved = read().await?;
         let newest = Arc::new(Mutex::new(Newest::new(&saved, None)));
         let latest = {
             let (control, newest) = (control.clone(), newest.clone());
             move || reread(control.clone(), newest.clone())
         };
-        let buckets = Buckets::new(control.clone());
         let archive = Archive::new(env, buckets.clone(), saved.roots).following(latest);
         Ok(Self { archive, control, buckets, newest, backup_files: None })
     }

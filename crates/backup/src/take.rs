@@ -46,7 +46,6 @@ pub struct Taken {
 pub async fn take(control: Bucket, place: Bucket, options: Options, progress: &Progress) -> Result<Taken> {
     let started_ms = Env::system().wall_ms();
     let mut source = Source::cluster(control).await?;
-    source.buckets.heed_objections();
     source.archive = source.archive.leaving_out_unreachable();
     let secret_check = read_file(&source.control, SECRET_CHECK).await?;
     let keyring = source.keyring(&secret_check).await?;

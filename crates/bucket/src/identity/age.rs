@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{ANCHORS, LOG_BUCKETS, note::accepted_in, series::Anchor};
 use crate::{Bucket, BucketError, first_answer, persist_for, read_named};
 
-const READS_AT_ONCE: usize = 32;
+pub(super) const READS_AT_ONCE: usize = 32;
 /// MinIO answers for a rotten file as for an outage.
 const FILE_PATIENCE: Duration = Duration::from_secs(5);
 

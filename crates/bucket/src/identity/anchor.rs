@@ -21,6 +21,7 @@ mod landmark;
 mod noted;
 mod objection;
 mod read_back;
+mod reader;
 mod watch;
 
 use std::{
@@ -93,6 +94,7 @@ struct State {
     taken: Option<Anchor>,
     /// The one that it put as it watched the bucket. A coordinator that has just started knows no other.
     watched: Option<Anchor>,
+    is_watched_by_reader: bool,
     /// Looks in a row that have failed while it goes by a note.
     note_failures: u32,
     objections: Objections,
@@ -141,6 +143,7 @@ impl Anchored {
             own: None,
             taken: None,
             watched: None,
+            is_watched_by_reader: false,
             note_failures: 0,
             objections: Objections::default(),
             landmarks: Landmarks::default(),
@@ -352,6 +355,7 @@ impl Anchored {
         &self,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<Heard<T>, BucketError> {
+        self.until_reader_has_watched().await?;
         on_one_connection(self.between_looks(request, None)).await
     }
 
@@ -560,7 +564,10 @@ impl Store for Anchored {
     }
 
     async fn trusted(&self) -> Result<(), BucketError> {
-        self.until_trusted().await
+        match self.knowledge.only_reads() {
+            true => self.until_reader_has_watched().await,
+            false => self.until_trusted().await,
+        }
     }
 
     async fn confirm(&self, slot: LandedSlot) -> Result<(), BucketError> {

@@ -694,6 +694,54 @@ async fn swap_for_a_copy(address: &Address, bucket: Bucket) -> tokio::task::Join
     task
 }
 
+async fn reader(address: &Arc<Address>) -> Bucket {
+    let bucket = address.clone().enter().await;
+    Buckets::new(bucket.clone()).become_reader();
+    bucket
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_reads_nothing_from_a_copy_whenever_that_comes_and_goes() {
+    for (comes_ms, stays_ms) in (0..30).flat_map(|step| [300, 1500, 4000].map(|stays| (step * 200, stays))) {
+        let (address, bucket) = Address::entered().await;
+        bucket.put("file", "old".into()).await.unwrap();
+        lead(&bucket);
+        sleep(Duration::from_secs(9)).await;
+        address.copy().await;
+        bucket.put("file", "new".into()).await.unwrap();
+        let visit = async {
+            sleep(Duration::from_millis(comes_ms)).await;
+            *address.route.lock() = vec![true];
+            sleep(Duration::from_millis(stays_ms)).await;
+            *address.route.lock() = vec![false];
+        };
+        let command = async {
+            sleep(Duration::from_secs(1)).await;
+            let (reader, env) = (reader(&address).await, Env::paused(0));
+            for _ in 0..40 {
+                let read = crate::persist_for(&env, Duration::from_secs(60), || reader.get("file")).await;
+                assert_eq!(read.unwrap(), "new", "the copy came at {comes_ms} ms, for {stays_ms}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::join!(visit, command);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_reads_a_copy_once_nobody_objects_and_puts_nothing_there() {
+    let (address, bucket) = Address::entered().await;
+    bucket.put("file", "old".into()).await.unwrap();
+    let objector = swap_for_a_copy(&address, bucket).await;
+    sleep(Duration::from_secs(5)).await;
+    let (reader, env) = (reader(&address).await, Env::paused(0));
+    let read = || crate::persist_for(&env, Duration::from_secs(60), || reader.get("file"));
+    assert!(is_outage(read().await));
+    objector.abort();
+    assert_eq!(read().await.unwrap(), "old");
+    assert_eq!(address.wrong.list(ANCHORS).await.unwrap(), []);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_copy_takes_no_strangers_write_for_as_long_as_a_process_that_knows_better_runs() {
     let (address, bucket) = Address::entered().await;

@@ -57,9 +57,14 @@ impl Buckets {
         self.hear_of(anchors);
     }
 
-    /// From now on, a bucket in which another process misses an anchor is a wrong one. A command may still read such a copy.
+    /// From now on, a bucket in which another process misses an anchor is a wrong one.
     pub fn heed_objections(&self) {
         self.control().entrance().inspect(|entrance| entrance.knowledge.heed_objections());
+    }
+
+    /// For a command that only reads. From now on no bucket answers until it is [known to be no old copy](Bucket::trusted).
+    pub fn become_reader(&self) {
+        self.control().entrance().inspect(|entrance| entrance.knowledge.become_reader());
     }
 
     pub(crate) fn expect_a_leader(&self) {

@@ -28,7 +28,7 @@ const FILES: u64 = 4;
 const MOST_UNSEEN: usize = 8;
 
 /// A series, and a number in it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Anchor(u64, u64);
 
 impl Anchor {
@@ -68,8 +68,15 @@ impl Anchor {
 
     /// The folder has other files too.
     pub fn is_key(key: &str) -> bool {
-        let name = key.strip_prefix(ANCHORS).and_then(|name| name.split_once('-'));
-        name.is_some_and(|(series, _)| u64::from_str_radix(series, 16).is_ok())
+        Self::series_of(key).is_some()
+    }
+
+    fn series_of(key: &str) -> Option<u64> {
+        u64::from_str_radix(key.strip_prefix(ANCHORS)?.split_once('-')?.0, 16).ok()
+    }
+
+    pub fn in_file(key: &str, file: &[u8]) -> Option<Self> {
+        Some(Self(Self::series_of(key)?, Self::number_in(file)?))
     }
 }
 
@@ -142,6 +149,7 @@ pub(super) struct Knowledge {
     pub recalled: Mutex<LastSlot>,
     pub claims: Mutex<Claims>,
     heeds_objections: AtomicBool,
+    only_reads: AtomicBool,
     /// A command has none to speak for its bucket.
     pub expects_a_leader: AtomicBool,
     pub trust: Trust,
@@ -160,7 +168,16 @@ impl Knowledge {
         self.heeds_objections.load(Relaxed)
     }
 
-    /// A command heeds no objection, so it has none to wait for.
+    pub fn become_reader(&self) {
+        self.heed_objections();
+        self.only_reads.store(true, Relaxed);
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.only_reads.load(Relaxed)
+    }
+
+    /// A command that writes heeds no objection, so it has none to wait for.
     pub fn trusted_since(&self, bucket: BucketId, now: Tick) -> Option<Tick> {
         if self.heeds_objections() { self.trust.since(bucket, now) } else { Some(Tick::default()) }
     }

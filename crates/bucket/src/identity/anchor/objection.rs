@@ -83,10 +83,8 @@ impl Anchored {
             Lack::Slot(slot) => (None, Some(slot)),
             Lack::First | Lack::Objected => return,
         };
-        let Some(this) = self.this.upgrade().filter(|_| !flaw("no-objection") && !flaw("anchors-untold"))
-        else {
-            return;
-        };
+        let may_object = !self.knowledge.only_reads() && !flaw("no-objection") && !flaw("anchors-untold");
+        let Some(this) = self.this.upgrade().filter(|_| may_object) else { return };
         {
             let (objections, now) = (&mut self.state.lock().objections, self.env.now());
             if now < objections.next_put {

@@ -40,22 +40,13 @@ impl Anchored {
 
     async fn watch(&self) -> Result<(), BucketError> {
         let anchor = first_answer(&self.env, 0, || self.plant(Anchor::first(&self.env))).await?;
-        let wait = if self.is_control { IN_CONTROL_BUCKET } else { IN_LOG_BUCKET };
-        tracing::info!(bucket = %self.url, ?wait, "making sure that the bucket is no old copy");
         let look = || {
             on_one_connection(async {
                 self.look().await?;
                 self.lead_of(anchor).await?.ok_or_else(|| self.unsure())
             })
         };
-        let (mut left, mut counted_at) = (wait, self.env.now());
-        while !left.is_zero() {
-            self.env.sleep_until(counted_at + STEP.min(left)).await;
-            let now = self.env.now();
-            left = left.saturating_sub((now - std::mem::replace(&mut counted_at, now)).min(LONGEST_STEP));
-            self.state.lock().objections.read_afresh();
-            self.looking_meanwhile(first_answer(&self.env, 0, || self.past_blips(look))).await?;
-        }
+        self.keep_looking(look).await?;
         self.take(anchor);
         let seen_at = {
             let mut state = self.state.lock();
@@ -63,6 +54,24 @@ impl Anchored {
             state.seen_at
         };
         self.knowledge.trust.regain(Some(self.id), seen_at, self.env.now());
+        Ok(())
+    }
+
+    /// Returns once any objection would have come.
+    pub(super) async fn keep_looking<T, F>(&self, look: impl Fn() -> F) -> Result<(), BucketError>
+    where
+        F: Future<Output = Result<T, BucketError>>,
+    {
+        let wait = if self.is_control { IN_CONTROL_BUCKET } else { IN_LOG_BUCKET };
+        tracing::info!(bucket = %self.url, ?wait, "making sure that the bucket is no old copy");
+        let (mut left, mut counted_at) = (wait, self.env.now());
+        while !left.is_zero() {
+            self.env.sleep_until(counted_at + STEP.min(left)).await;
+            let now = self.env.now();
+            left = left.saturating_sub((now - std::mem::replace(&mut counted_at, now)).min(LONGEST_STEP));
+            self.state.lock().objections.read_afresh();
+            self.looking_meanwhile(first_answer(&self.env, 0, || self.past_blips(&look))).await?;
+        }
         Ok(())
     }
 

@@ -1,16 +1,17 @@
 //! A process meets a wrong bucket with no recent knowledge of its own of the right one.
 
 use std::{
+    net::Ipv4Addr,
     process::Command,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
 };
 
-use leasehold_testbed::{App, Fleet, Launch, Member, Minio, Treatment, eventually, succeeds};
+use leasehold_testbed::{App, Fleet, Launch, Member, Minio, Treatment, eventually, succeeds, tools};
 
-use super::{backups::offline, copies::kill, lost_bucket::with_log_bucket, notes};
+use super::{backups::offline, copies::kill, lost_bucket::with_log_bucket, notes, rows, text};
 
 pub async fn until_logged(member: &Member, words: &str) {
     eventually(words, async || std::fs::read_to_string(&member.log).ok()?.contains(words).then_some(()))
@@ -123,6 +124,50 @@ async fn a_coordinator_that_starts_on_an_old_copy_leads_only_once_the_original_i
     until_logged(&fleet.coordinators[1], "leading").await;
     assert_eq!(fleet.app("notes").get_when_served("/alice").await.json()[0], "before");
     fleet.deploy(notes("more")).await.post("/bob", "after").await.ok();
+}
+
+/// The commands meet the copy before any process does.
+async fn commands_give_nothing_of_an_old_copy(bucket: &'static str, first_anchor: &str) {
+    let (fleet, copy) = tokio::join!(with_log_bucket(), Minio::start());
+    let app = fleet.deploy(notes("notes")).await;
+    app.post("/alice", "copied").await.ok();
+    make_an_old_copy(&fleet, &copy, bucket, first_anchor).await;
+    app.post("/alice", "later").await.ok();
+    let (endpoint, _proxy) = fleet.store.endpoint(Ipv4Addr::LOCALHOST.into()).await;
+    let (address, path, objections) = (copy.address, format!("/{bucket}"), Arc::new(AtomicU32::new(0)));
+    let counter = objections.clone();
+    fleet.store.treat(move |request| {
+        counter.fetch_add((request.method == "PUT" && request.path.contains("/missed-")).into(), Relaxed);
+        if request.path.starts_with(&path) { Treatment::Divert(address) } else { Treatment::Pass }
+    });
+    let run = async |arguments: &[&str]| {
+        let mut command = tokio::process::Command::new(tools::leasehold());
+        command.args(arguments).envs(fleet.minio.variables()).env("AWS_ENDPOINT_URL", &endpoint);
+        command.env("LEASEHOLD_BUCKET", fleet.minio.url()).kill_on_drop(true).output().await.unwrap()
+    };
+    let (out, is_back) = (fleet.scratch.join("out"), AtomicBool::new(false));
+    let export = ["export", text(&out), "--namespace=Notes", "--name=alice"];
+    let verify = async { (run(&["verify"]).await, is_back.load(Relaxed)) };
+    let come_back = async {
+        eventually("processes go on objecting", async || (objections.load(Relaxed) >= 20).then_some(()))
+            .await;
+        is_back.store(true, Relaxed);
+        fleet.store.heal();
+    };
+    let (exported, (verified, has_waited), ()) = tokio::join!(run(&export), verify, come_back);
+    succeeds(exported, "1 object");
+    assert_eq!(rows(&out), ["copied", "later"]);
+    assert!(has_waited || !verified.status.success(), "the copy was called sound");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_give_nothing_of_an_old_copy_of_the_control_bucket() {
+    commands_give_nothing_of_an_old_copy(Minio::BUCKET, "identity").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_give_nothing_of_an_old_copy_of_a_log_bucket() {
+    commands_give_nothing_of_an_old_copy("logs", "owner").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
