@@ -5,18 +5,17 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::SECRET_CHECK;
 
-const FAILURES_WHILE_STORE_ANSWERS: u32 = 4;
-
-/// How often in a row each file has failed while its store answered for another.
+/// When each file first and last failed, in an unbroken run of failures during which its store answered for another.
 #[derive(Clone, Default)]
-pub(crate) struct Rot(Arc<Mutex<BTreeMap<String, u32>>>);
+pub(crate) struct Rot(Arc<Mutex<BTreeMap<String, (Instant, Instant)>>>);
 
 impl Rot {
     pub fn has(&self, key: &str) -> bool {
-        self.0.lock().get(key) >= Some(&FAILURES_WHILE_STORE_ANSWERS)
+        self.0.lock().get(key).is_some_and(|(first, last)| *last - *first >= BucketError::ROT_PATIENCE)
     }
 
     /// One try, after which a file that keeps failing is missing. It is only for a reader that can do without the file.
@@ -30,8 +29,10 @@ impl Rot {
             return Err(BucketError::NotFound);
         }
         let answer = read.await;
-        if matches!(answer, Err(BucketError::Unavailable(_))) && place.get(SECRET_CHECK).await.is_ok() {
-            *self.0.lock().entry(key.into()).or_default() += 1;
+        let may_be_rotten = matches!(&answer, Err(it @ BucketError::Unavailable(_)) if !it.is_throttling());
+        if may_be_rotten && place.get(SECRET_CHECK).await.is_ok() {
+            let now = Instant::now();
+            self.0.lock().entry(key.into()).or_insert((now, now)).1 = now;
         } else {
             self.0.lock().remove(key);
         }

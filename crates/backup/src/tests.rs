@@ -250,6 +250,60 @@ async fn a_rotten_record_stops_no_backup_or_pruning_and_its_files_are_kept() {
     assert_eq!(Repository::open(bucket).await.unwrap().numbers().await.unwrap(), [1, 4]);
 }
 
+/// Refuses reads of a place's folder with these words, for some time from the first.
+struct Busy {
+    bucket: Bucket,
+    folder: &'static str,
+    refusal: (&'static str, Duration),
+    since: std::sync::OnceLock<tokio::time::Instant>,
+}
+
+#[async_trait::async_trait]
+impl Store for Busy {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        let (words, time) = self.refusal;
+        if key.starts_with(self.folder) && self.since.get_or_init(tokio::time::Instant::now).elapsed() < time
+        {
+            return Err(BucketError::Unavailable(words.into()));
+        }
+        self.bucket.get_range(key, range.unwrap_or(0..u64::MAX)).await
+    }
+    async fn put(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.bucket.put(key, content).await
+    }
+    async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        self.bucket.create(key, content).await
+    }
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
+        self.bucket.list(prefix).await
+    }
+    async fn delete(&self, keys: Vec<String>) -> Result<(), BucketError> {
+        self.bucket.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_throttled_or_fails_briefly_is_not_taken_for_rotten() {
+    let refusals = [("<Code>SlowDown</Code>", 40), ("502 Bad Gateway", 5)];
+    for (folder, (words, seconds)) in
+        ["backups/", "files/"].into_iter().flat_map(|it| refusals.map(|r| (it, r)))
+    {
+        let (control, bucket) = (cluster_with_an_object().await, Bucket::in_memory());
+        back_up(control.clone(), bucket.clone()).await.unwrap();
+        let store = Busy {
+            bucket,
+            folder,
+            refusal: (words, Duration::from_secs(seconds)),
+            since: Default::default(),
+        };
+        let place = Bucket::new(BucketUrl::memory("busy"), Arc::new(store));
+        let options = Options { secret: None, full: false, keep: Some(3) };
+        let Taken { since, spoiled, pruned, .. } =
+            take(control, place, options, &Progress::default()).await.unwrap();
+        assert_eq!((since, spoiled.len(), pruned.rotten), (Some(1), 0, vec![]), "{words} for {folder}");
+    }
+}
+
 async fn restore_into(target: &Bucket, place: &Bucket) -> anyhow::Result<Vec<Problem>> {
     back_up(cluster_with(GroupId(0)).await, place.clone()).await.unwrap();
     let repository = Repository::open(place.clone()).await.unwrap();

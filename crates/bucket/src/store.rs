@@ -24,6 +24,19 @@ pub enum BucketError {
     Unavailable(String),
 }
 
+impl BucketError {
+    /// MinIO answers for a rotten file as for an outage. So one that fails for this long, while its store answers for
+    /// others, is taken for rotten.
+    pub const ROT_PATIENCE: Duration = Duration::from_secs(10);
+
+    /// Whether the store has asked for fewer requests. That may last, and be for one prefix, but says nothing of the file.
+    pub fn is_throttling(&self) -> bool {
+        // MinIO's code for a rotten file is `SlowDownRead`.
+        let words = ["<Code>SlowDown</Code>", "<Code>ServerBusy</Code>", "429 Too Many Requests"];
+        matches!(self, Self::Unavailable(cause) if words.iter().any(|it| cause.contains(it)))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
     /// The whole key, prefix included.

@@ -17,8 +17,6 @@ use super::{ANCHORS, LOG_BUCKETS, note::accepted_in, series::Anchor};
 use crate::{Bucket, BucketError, first_answer, persist_for, read_named};
 
 pub(super) const READS_AT_ONCE: usize = 32;
-/// MinIO answers for a rotten file as for an outage.
-const FILE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Age {
@@ -90,10 +88,10 @@ where
     R: Future<Output = Result<T, BucketError>>,
     P: Future<Output = Result<U, BucketError>>,
 {
-    let mut answer = persist_for(env, FILE_PATIENCE, &read).await;
+    let mut answer = persist_for(env, BucketError::ROT_PATIENCE / 2, &read).await;
     if matches!(answer, Err(BucketError::Unavailable(_))) {
         probe().await?;
-        answer = persist_for(env, FILE_PATIENCE, &read).await;
+        answer = persist_for(env, BucketError::ROT_PATIENCE / 2, &read).await;
     }
-    Ok(answer.ok())
+    answer.map(Some).or_else(|error| if error.is_throttling() { Err(error) } else { Ok(None) })
 }

@@ -25,9 +25,6 @@ use super::{
 };
 use crate::{Bucket, BucketError, BucketUrl, Store, first_answer, persist_for};
 
-/// MinIO answers for a rotten file as for an outage, and one must not keep a cluster from starting.
-const MENTION_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
-
 #[derive(PartialEq, Serialize, Deserialize)]
 struct ClusterId([u8; 16]);
 
@@ -128,11 +125,15 @@ impl Bucket {
     /// It leaves out a mention that is damaged.
     pub async fn mentioned(&self, env: &Env) -> Result<Vec<BucketUrl>, BucketError> {
         let listed = first_answer(env, 0, || self.list(LOG_BUCKETS)).await?;
-        let entries =
-            futures::future::join_all(listed.iter().map(|file| {
-                persist_for(env, MENTION_PATIENCE, || first_answer(env, 0, || self.get(&file.key)))
-            }))
-            .await;
+        let entries = futures::future::join_all(listed.iter().map(|file| {
+            persist_for(env, BucketError::ROT_PATIENCE / 2, || first_answer(env, 0, || self.get(&file.key)))
+        }))
+        .await;
+        if let Some(throttled) =
+            entries.iter().filter_map(|it| it.as_ref().err()).find(|it| it.is_throttling())
+        {
+            return Err(throttled.clone());
+        }
         let urls = listed.iter().zip(entries).filter_map(|(file, entry)| {
             let line = StrDeserializer::<ValueError>::new(
                 str::from_utf8(entry.as_ref().ok()?).ok()?.lines().next()?,

@@ -287,15 +287,20 @@ async fn read<T>(
     copies: Vec<String>,
     decode: fn(&[u8]) -> Decoded<T>,
 ) -> Result<Read<T>, Fault> {
+    let mut throttling = None;
     for _ in 0..TRIES_WHILE_STORE_ANSWERS {
-        if let Ok(found) = read_once(&env, &bucket, &copies, decode).await? {
-            return Ok(found);
+        match read_once(&env, &bucket, &copies, decode).await? {
+            Ok(found) => return Ok(found),
+            Err(cause) => throttling = throttling.or(Some(cause).filter(BucketError::is_throttling)),
         }
         let probe = || first_answer(&env, 0, || bucket.get(SECRET_CHECK));
         if let Err(outage @ BucketError::Unavailable(_)) = persist_for(&env, READ_PATIENCE, probe).await {
             return Err(Fault::Unavailable(format!("{}: {outage}", copies[0])));
         }
         env.sleep(BETWEEN_READS).await;
+    }
+    if let Some(cause) = throttling {
+        return Err(Fault::Unavailable(format!("{}: {cause}", copies[0])));
     }
     tracing::warn!(file = copies[0], "the store answers, but not for this file; going on without it");
     Ok(Some(None))

@@ -44,8 +44,9 @@ impl Anchored {
 
     async fn test_note(&self) -> Result<Option<Lack>, BucketError> {
         for _ in 0..TESTS {
-            if let Ok(lack) = self.lack().await {
-                return Ok(lack);
+            match self.lack().await {
+                Err(failure) if !failure.is_throttling() => {}
+                answer => return answer,
             }
             if let Some(lack) = self.lack_of(None, false).await? {
                 return Ok(Some(lack));
