@@ -25,6 +25,7 @@ pub use memory::MemoryStore;
 pub use probe::{ProbeError, probe};
 pub use progress::Progress;
 pub use retry::{Backoff, persist, persist_for};
+pub use s3::Hazard;
 pub use store::{Bucket, BucketError, Listed, Store};
 
 #[cfg(test)]

@@ -2,11 +2,12 @@
 
 use std::{fmt, path::Path, str::FromStr, sync::Arc};
 
+use leasehold_model::Env;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::{
-    Bucket,
+    Bucket, Hazard,
     folder::FolderStore,
     s3::{self, S3Store, Service},
 };
@@ -90,6 +91,14 @@ impl BucketUrl {
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
         self.shares_store_with(other) && (self.0.host(), self.0.path()) == (other.0.host(), other.0.path())
+    }
+
+    /// What its store shows of settings that do harm. It puts and deletes one file.
+    pub async fn hazards(&self, env: &Env) -> Vec<Hazard> {
+        match (self.0.scheme() == "s3").then(|| S3Store::from_environment(&self.0)) {
+            Some(Ok(store)) => store.hazards(env).await,
+            _ => Vec::new(),
+        }
     }
 
     /// Makes a client. It sends no request.

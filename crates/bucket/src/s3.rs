@@ -5,6 +5,7 @@ mod connection;
 mod exchange;
 #[cfg(test)]
 mod exchange_tests;
+mod hazards;
 mod keys;
 mod pool;
 mod resume;
@@ -17,6 +18,7 @@ use std::{error::Error, ops::Range, time::Duration};
 pub(crate) use address::{Service, parameter};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+pub use hazards::Hazard;
 use leasehold_model::look_up;
 use object_store::{
     BackoffConfig, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig,
@@ -29,7 +31,7 @@ pub(crate) use pool::{hang_up, on_one_connection, on_this_connection};
 use tokio::sync::OnceCell;
 use url::Url;
 
-use self::{connection::CONNECT_TIMEOUT, exchange::Exchanger, session::Sessions};
+use self::{connection::CONNECT_TIMEOUT, exchange::Exchanger, hazards::Inspector, session::Sessions};
 use crate::{BucketError, Listed, OpenError, Store};
 
 const PAGE_RETRIES: RetryConfig = RetryConfig {
@@ -46,6 +48,7 @@ pub(crate) struct S3Store {
     files: PrefixStore<AmazonS3>,
     /// A listing may be thousands of requests, so each page that fails is asked for again.
     lister: PrefixStore<AmazonS3>,
+    inspector: Inspector,
     host: String,
     is_express: bool,
     looked_up: OnceCell<()>,
@@ -96,9 +99,9 @@ impl S3Store {
             None => HttpClient::new(Exchanger::to(address.base.as_str()).map_err(|error| unusable(&*error))?),
         };
         if address.is_express {
-            http = HttpClient::new(Sessions::new(http, keys, &address.base, service.region));
+            http = HttpClient::new(Sessions::new(http, keys.clone(), &address.base, service.region.clone()));
         }
-        let mut builder = builder.with_http_connector(Through(http));
+        let mut builder = builder.with_http_connector(Through(http.clone()));
         if !address.is_express {
             // Under Object Lock, Amazon refuses a put without one. The signature needs this hash anyway.
             builder = builder.with_checksum_algorithm(Checksum::SHA256);
@@ -116,6 +119,7 @@ impl S3Store {
             host: address.base.host_str().unwrap_or_default().into(),
             is_express: address.is_express,
             looked_up: OnceCell::new(),
+            inspector: Inspector { http, keys, service, base: address.base, prefix },
         })
     }
 

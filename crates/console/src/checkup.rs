@@ -74,7 +74,18 @@ impl Finding {
     }
 }
 
-pub async fn examine_bucket(env: &Env, bucket: &Bucket) -> Finding {
+pub async fn examine_bucket(env: &Env, bucket: &Bucket) -> Vec<Finding> {
+    let url = bucket.url();
+    let (tried, hazards) =
+        tokio::join!(try_bucket(env, bucket), env.timeout(PROBE_PATIENCE, url.hazards(env)));
+    let hazards = hazards.unwrap_or_default().into_iter().map(|hazard| Finding {
+        verdict: if hazard.is_grave() { Verdict::Failure } else { Verdict::Warning },
+        ..Finding::failure("store", format!("{url} {hazard}"), hazard.fix())
+    });
+    [tried].into_iter().chain(hazards).collect()
+}
+
+async fn try_bucket(env: &Env, bucket: &Bucket) -> Finding {
     let examine = async {
         probe(env, bucket).await.map_err(|error| error.to_string())?;
         let start = env.now();
@@ -186,7 +197,8 @@ pub async fn of_node(State(console): State<Console>) -> Json<Vec<Finding>> {
         console.member.config().log_bucket.as_ref().and_then(|url| console.buckets.open(url).ok());
     let buckets = [console.buckets.control()].into_iter().chain(&log_bucket);
     let examined = join_all(buckets.map(|bucket| examine_bucket(&console.env, bucket)));
-    let (mut findings, peers) = tokio::join!(examined, console.examine_peers());
+    let (findings, peers) = tokio::join!(examined, console.examine_peers());
+    let mut findings = findings.concat();
     findings.push(Finding::sandbox(
         (!console.runtimes.is_sandboxed()).then(|| "functions run with no sandbox".into()),
     ));

@@ -47,11 +47,12 @@ pub async fn run(Arguments { cluster, bucket, data, json }: Arguments) -> Result
     Ok(())
 }
 
-async fn try_bucket(url: Option<BucketUrl>) -> Option<Finding> {
-    Some(match url?.open() {
-        Ok(bucket) => examine_bucket(&Env::system(), &bucket).await,
-        Err(error) => Finding::failure("bucket", error, "check --bucket and the AWS_* variables"),
-    })
+async fn try_bucket(url: Option<BucketUrl>) -> Vec<Finding> {
+    match url.map(|url| url.open()) {
+        Some(Ok(bucket)) => examine_bucket(&Env::system(), &bucket).await,
+        Some(Err(error)) => vec![Finding::failure("bucket", error, "check --bucket and the AWS_* variables")],
+        None => Vec::new(),
+    }
 }
 
 /// Starts a runtime process just as a node would.

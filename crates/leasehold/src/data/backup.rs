@@ -2,12 +2,14 @@
 
 use leasehold_backup::{Backup, Options, Progress, Repository, Taken};
 use leasehold_bucket::BucketUrl;
+use leasehold_model::Env;
 
 use super::{
     meter::{checked, megabytes, shown, walked},
     place::{OptionalSecret, Place},
     time,
 };
+use crate::process::hazards_of;
 
 #[derive(clap::Args)]
 pub struct Take {
@@ -123,7 +125,9 @@ pub async fn restore(
     later.iter().for_each(|later| backup.take_keyring_of(later));
     let known_until = time(later.as_ref().unwrap_or(&backup).started_ms);
     let (number, size, taken) = (backup.number, megabytes(backup.size()), time(backup.started_ms));
-    let work = leasehold_backup::restore(&repository, backup, to.create()?, accept_damage, &progress);
+    let target = to.create()?;
+    hazards_of(&Env::system(), &target, false).await?.iter().for_each(|warning| eprintln!("{warning}"));
+    let work = leasehold_backup::restore(&repository, backup, target, accept_damage, &progress);
     let problems =
         shown(work, || format!("{} of {size} copied", megabytes(progress.tally().copied_bytes))).await?;
     problems.iter().for_each(|problem| println!("{problem}"));

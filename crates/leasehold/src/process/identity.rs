@@ -8,7 +8,7 @@ use leasehold_bucket::{
     identity::{
         Generation, IdentityError, Keyring, SECRET_CHECK, claim, enter_by, first_writer_wins, is_log_bucket,
     },
-    persist, probe,
+    persist,
 };
 use leasehold_coordinator::{check_format, read_saved};
 use leasehold_model::{Env, Format};
@@ -83,7 +83,7 @@ impl Process {
     pub async fn claim_log_bucket(&self, url: Option<&BucketUrl>) -> anyhow::Result<Option<BucketUrl>> {
         let (env, control) = (&self.env, self.buckets.control());
         let Some(url) = url.filter(|url| *url != control.url()) else { return Ok(None) };
-        probe(env, &url.open()?).await?;
+        super::hazards::test_store(env, &url.open()?, false).await?;
         let named = async || match read_saved(env, control).await {
             Ok(saved) => Ok(saved.map(|saved| saved.roots.buckets).unwrap_or_default()),
             Err(cause) => Err(IdentityError::Refused(cause.to_string())),

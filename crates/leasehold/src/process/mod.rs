@@ -3,6 +3,7 @@
 mod admin;
 mod admission;
 pub mod coordinators;
+mod hazards;
 mod identity;
 mod logging;
 mod note;
@@ -17,8 +18,9 @@ use std::{
 
 pub use admin::{admin_router, record_metrics};
 use anyhow::Context;
+pub use hazards::hazards_of;
 pub use identity::START_OVER;
-use leasehold_bucket::{BucketUrl, Buckets, hedged, identity::Mark, probe};
+use leasehold_bucket::{BucketUrl, Buckets, hedged, identity::Mark};
 use leasehold_model::{Address, Env};
 use leasehold_peer::{Credentials, Peers, Secret};
 pub use logging::{LogFormat, finish_logging, start_logging};
@@ -123,7 +125,7 @@ impl Settings {
 
         let secret = parse_secrets(&self.secret, self.other_secret.as_deref())?;
         let (env, bucket) = (Env::system(), self.bucket.open()?);
-        probe(&env, &bucket).await?;
+        hazards::test_store(&env, &bucket, self.parent.is_some()).await?;
         let address = address.as_str().into();
         let (bucket, secret) = identity::enter(&env, &bucket, &secret).await?;
         if let Some(data) = data {

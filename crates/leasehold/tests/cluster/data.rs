@@ -6,6 +6,7 @@ mod copies;
 mod damaged;
 mod files;
 mod golden;
+mod hazards;
 mod in_place;
 mod late;
 mod links;

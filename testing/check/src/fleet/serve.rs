@@ -78,6 +78,8 @@ impl Serve {
                 command.envs(
                     ["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|name| (name, "off")),
                 );
+                // No machine loses power here, and a cluster refuses MinIO's default.
+                command.env("MINIO_FS_OSYNC", variable("MINIO_FS_OSYNC").unwrap_or("off".into()));
                 command.env("MINIO_PROMETHEUS_AUTH_TYPE", "public");
             }
             Role::Coordinator => {
