@@ -35,6 +35,8 @@ pub struct TenantInfo {
     /// A node of 0.5.0 doesn't say.
     pub region: Option<String>,
     pub suspended: bool,
+    #[serde(default)]
+    pub is_drill: bool,
     pub limits: Limits,
     pub functions: usize,
     #[serde(default)]
@@ -46,6 +48,9 @@ pub struct TenantInfo {
 #[serde(default, deny_unknown_fields)]
 pub struct TenantChange {
     pub suspended: Option<bool>,
+    /// Ends its [drill](Tenant::is_drill), for good.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub go_live: bool,
     /// By the names of the fields of [`Limits`]. A `storage_mb` of 0 removes the quota.
     pub limits: BTreeMap<String, u32>,
 }
@@ -78,7 +83,7 @@ pub fn named(catalog: &Catalog, name: &str) -> Result<Arc<Tenant>> {
 }
 
 fn describe(api: &Api, catalog: &Catalog, tenant: &Tenant) -> TenantInfo {
-    let Tenant { id, name, group, suspended, limits, is_over_quota, .. } = tenant.clone();
+    let Tenant { id, name, group, suspended, is_drill, limits, is_over_quota, .. } = tenant.clone();
     let region = api.member.home(group);
     TenantInfo {
         id,
@@ -86,6 +91,7 @@ fn describe(api: &Api, catalog: &Catalog, tenant: &Tenant) -> TenantInfo {
         group,
         region,
         suspended,
+        is_drill,
         limits,
         is_over_quota,
         functions: catalog.functions_of(id).count(),
@@ -168,6 +174,7 @@ async fn update(
             tenant.limits.storage_mb = (mb > 0).then_some(mb);
         }
         tenant.suspended = change.suspended.unwrap_or(tenant.suspended);
+        tenant.is_drill &= !change.go_live;
         draft.push(Edit::PutTenant(tenant.clone()));
         Ok(describe(&api, &draft.catalog, &tenant))
     });

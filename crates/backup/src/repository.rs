@@ -103,6 +103,13 @@ impl Backup {
         hashes.len()
     }
 
+    /// Says whether every tenant is to be restored [for a drill](Tenant::is_drill), or none.
+    pub fn set_drill(&mut self, is_drill: bool) {
+        let tenants =
+            Vec::from_iter(self.seed.catalog.tenants().map(|it| Tenant { is_drill, ..Tenant::clone(it) }));
+        tenants.into_iter().for_each(|tenant| self.seed.catalog.apply(Edit::PutTenant(tenant)));
+    }
+
     /// Suspends the tenants that were deleted or suspended by the time of a `later` backup, and gives their names.
     pub fn suspend_stopped_tenants(&mut self, later: &Self) -> Vec<String> {
         let is_stopped = |id| later.seed.catalog.tenant(id).is_none_or(|tenant| tenant.suspended);

@@ -226,6 +226,12 @@ pub async fn of_cluster(State(console): State<Console>) -> Reply {
             "start `leasehold coordinator` on the same bucket; until then there is no failover and no deploy";
         findings.push(Finding::failure("coordinator", "none answers", fix));
     }
+    let drills = console.member.catalog().tenants().filter(|tenant| tenant.is_drill).count();
+    findings.extend((drills > 0).then(|| {
+        let detail = format!("restored tenants that run no alarm, queue, Workflow or cron trigger: {drills}");
+        Finding::ok("drill", detail)
+            .warn_unless(false, "unless this is a drill, run `leasehold tenant go-live --all`")
+    }));
     for node in unjoined {
         let fix = "read its log, and check its log bucket; if that has been replaced, restart the node";
         findings.push(Finding { node, ..Finding::failure("node", "it runs, but has not joined", fix) });

@@ -36,6 +36,14 @@ enum Action {
     Suspend { name: String },
     /// Serve a suspended tenant again
     Resume { name: String },
+    /// Have a restored tenant run its alarms, queues, Workflows and cron triggers
+    GoLive {
+        #[arg(required_unless_present = "all")]
+        name: Option<String>,
+        /// Every restored tenant
+        #[arg(long, conflicts_with = "name")]
+        all: bool,
+    },
     /// Move a tenant to another region, while it serves
     Move(moving::Arguments),
     /// Delete a tenant with all its functions and data, for good
@@ -124,6 +132,7 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
         Action::List { json: false } => print_tenants(api.tenants().await?),
         Action::Suspend { name } => set_suspended(&api, &name, true).await?,
         Action::Resume { name } => set_suspended(&api, &name, false).await?,
+        Action::GoLive { name, .. } => go_live(&api, name).await?,
         Action::Move(arguments) => moving::run(&api, arguments).await?,
         Action::Delete { name } => {
             api.delete_tenant(&name).await?;
@@ -140,7 +149,7 @@ pub async fn run(Arguments { action, cluster }: Arguments) -> Result<()> {
             ];
             let limits =
                 given.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect();
-            let change = TenantChange { suspended: None, limits };
+            let change = TenantChange { limits, ..TenantChange::default() };
             print_tenants(vec![match change.limits.is_empty() {
                 true => api.get(&["tenants", &name]).await?,
                 false => api.change_tenant(&name, &change).await?,
@@ -206,6 +215,19 @@ async fn set_suspended(api: &Client, name: &str, suspended: bool) -> Result<()> 
     Ok(())
 }
 
+async fn go_live(api: &Client, name: Option<String>) -> Result<()> {
+    let names = match name {
+        Some(name) => vec![name],
+        None => api.tenants().await?.into_iter().filter(|it| it.is_drill).map(|it| it.name).collect(),
+    };
+    let (change, mut changed) = (TenantChange { go_live: true, ..TenantChange::default() }, Vec::new());
+    for name in names {
+        changed.push(api.change_tenant(&name, &change).await?);
+    }
+    print_tenants(changed);
+    Ok(())
+}
+
 /// Standard output gets only what a shell can evaluate.
 pub fn print_variables(api_url: &str, NewToken { id, account_id, token }: &NewToken) {
     eprintln!("The token's id is {id}. The token itself can't be shown again.");
@@ -219,25 +241,27 @@ pub fn print_variables(api_url: &str, NewToken { id, account_id, token }: &NewTo
 }
 
 fn print_tenants(tenants: Vec<TenantInfo>) {
-    let row = |TenantInfo { id, name, region, suspended, limits, functions, is_over_quota, .. }| {
-        let state = match (suspended, is_over_quota) {
-            (true, _) => "suspended",
-            (false, true) => "over quota",
-            (false, false) => "active",
+    let row =
+        |TenantInfo { id, name, region, suspended, is_drill, limits, functions, is_over_quota, .. }| {
+            let state = match (suspended, is_over_quota) {
+                (true, _) => "suspended",
+                _ if is_drill => "drill",
+                (false, true) => "over quota",
+                (false, false) => "active",
+            };
+            [
+                name,
+                id.to_string(),
+                state.to_owned(),
+                format!("{functions} of {}", limits.functions),
+                limits.concurrent_requests.to_string(),
+                limits.cpu_ms.to_string(),
+                limits.memory_mb.to_string(),
+                limits.sale_rate.to_string(),
+                limits.storage_mb.map_or("none".into(), |mb| mb.to_string()),
+                region.unwrap_or_default(),
+            ]
         };
-        [
-            name,
-            id.to_string(),
-            state.to_owned(),
-            format!("{functions} of {}", limits.functions),
-            limits.concurrent_requests.to_string(),
-            limits.cpu_ms.to_string(),
-            limits.memory_mb.to_string(),
-            limits.sale_rate.to_string(),
-            limits.storage_mb.map_or("none".into(), |mb| mb.to_string()),
-            region.unwrap_or_default(),
-        ]
-    };
     table::print(
         [
             "NAME",

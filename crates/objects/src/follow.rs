@@ -144,6 +144,9 @@ async fn alarms(node: &Arc<ObjectsNode>) {
 async fn wake_in_turn(node: Arc<ObjectsNode>, turns: &Shares, alarm: DueAlarm) {
     let target = Target::of_object(&node.member.catalog(), &alarm.key).map(|it| (it.tenant.id, it.version));
     let Ok((tenant, version)) = target else { return };
+    if node.member.catalog().tenant(tenant).is_some_and(|tenant| tenant.is_drill) {
+        return;
+    }
     let _turn = turns.wait(tenant, 1).await;
     let mut waking = tokio::spawn(wake(node.clone(), alarm));
     // While it waits for memory, more of its kind would only stand ahead of calls.

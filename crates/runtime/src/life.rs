@@ -140,6 +140,7 @@ pub(crate) struct Life {
     /// As of its last answer to an order. Unlike `alarm_signs`, it counts alarms that threw.
     pub alarms_ended: AtomicU32,
     pub traced_share: Option<f64>,
+    is_drill: bool,
     /// Once set, the process gets no more stateless requests.
     pub has_stalled: AtomicBool,
     pub memory_bytes: AtomicU64,
@@ -205,6 +206,7 @@ impl Life {
             alarm_signs: 0.into(),
             alarms_ended: 0.into(),
             traced_share: plan.traced_share,
+            is_drill: plan.tenant.is_drill,
             idle_ticks: 0.into(),
             has_stalled: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
@@ -226,6 +228,7 @@ impl Life {
     /// Whether it would have the same limits if it were started now.
     pub fn has_settings_of(&self, tenant: &Tenant, reports: &crate::output::Reports) -> bool {
         self.limits == limits(tenant, &self.version, self.role)
+            && self.is_drill == tenant.is_drill
             && self.traced_share == reports.traced_share(&self.version, self.role)
     }
 

@@ -125,7 +125,10 @@ fn kinds() -> impl Iterator<Item = Kind> {
 /// What to run for a function's queue and cron events, unless nothing may be.
 fn runnable(catalog: &Catalog, function: FunctionId) -> Option<(&Arc<Tenant>, VersionId)> {
     let function = catalog.function(function)?;
-    catalog.tenant(function.tenant).filter(|tenant| !tenant.suspended).zip(function.primary_version())
+    catalog
+        .tenant(function.tenant)
+        .filter(|tenant| !tenant.suspended && !tenant.is_drill)
+        .zip(function.primary_version())
 }
 
 #[cfg(test)]

@@ -109,6 +109,7 @@ fn tenant(old: Option<&Tenant>, new: &Tenant) -> Option<String> {
         (old.suspended != new.suspended).then_some(if new.suspended { "suspended" } else { "resumed" });
     let limits =
         || (old.limits != new.limits).then(|| format!("set the limits {}", serde_json::json!(new.limits)));
+    let switched = switched.or((old.is_drill != new.is_drill).then_some("ended the drill of"));
     switched.map(|verb| format!("{verb} the tenant")).or_else(limits)
 }
 

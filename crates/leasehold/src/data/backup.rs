@@ -112,14 +112,18 @@ pub struct Restore {
     /// Keep the tenants' API tokens, those that have been revoked since the backup too
     #[arg(long)]
     keep_tokens: bool,
+    /// The original is gone, so run alarms, queues, Workflows and cron triggers from the start
+    #[arg(long)]
+    live: bool,
 }
 
 pub async fn restore(
-    Restore { from, to, number, accept_damage, keep_tokens }: Restore,
+    Restore { from, to, number, accept_damage, keep_tokens, live }: Restore,
 ) -> anyhow::Result<()> {
     let ((repository, mut backup), progress) = (from.backup(number).await?, Progress::default());
     backup.problems.iter().for_each(|problem| println!("Missing from this backup: {problem}"));
     let dropped = if keep_tokens { 0 } else { backup.drop_tokens() };
+    backup.set_drill(!live);
     let later = newest_after(&repository, backup.number).await?;
     let stopped = later.as_ref().map_or_else(Vec::new, |later| backup.suspend_stopped_tenants(later));
     later.iter().for_each(|later| backup.take_keyring_of(later));
@@ -148,6 +152,11 @@ pub async fn restore(
     println!(
         "Tenants are as they were at {taken}. Delete or suspend again any that have been since {known_until}."
     );
+    if !live {
+        println!(
+            "They serve requests, but run no alarm, queue, Workflow or cron trigger until `leasehold tenant go-live --all`."
+        );
+    }
     println!(
         "Restored backup {number}, {size}. Start a cluster on {} with the original's secret, as of {known_until}.",
         to.0

@@ -4,6 +4,7 @@ pub mod backups;
 mod bodies;
 mod copies;
 mod damaged;
+mod drills;
 mod files;
 mod golden;
 mod hazards;

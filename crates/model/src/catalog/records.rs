@@ -13,6 +13,9 @@ pub struct Tenant {
     pub name: String,
     pub group: GroupId,
     pub suspended: bool,
+    /// It was restored beside an original that may still run. So it serves requests, and starts nothing by itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_drill: bool,
     pub limits: Limits,
     /// Asset uploads that began before this can no longer be deployed, so their files may go.
     #[serde(default)]
@@ -40,6 +43,7 @@ impl Tenant {
             name: name.into(),
             group,
             suspended: false,
+            is_drill: false,
             limits: Limits::default(),
             uploads_from_ms: 0,
             networks: BTreeSet::new(),

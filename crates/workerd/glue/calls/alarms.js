@@ -6,6 +6,7 @@ import { apply, getPrototypeOf, sealed } from "leasehold:primordials";
 import { intercept } from "leasehold:watching";
 
 const STEP_MS = 50;
+const PUT_OFF_MS = 15_000;
 const REPLACED = "This alarm was deleted or set again before it began.";
 
 const startTimer = setTimeout.bind(globalThis);
@@ -79,3 +80,9 @@ export async function awaitVerdict(storage, time, judge) {
     waiting.delete(storage);
   }
 }
+
+/**
+ * For a wait that may have no end. workerd gives up an alarm that has run too long or failed too often, so it is set anew.
+ * @param {DurableObjectStorage} storage
+ */
+export const putOff = (storage) => storage.setAlarm(Date.now() + PUT_OFF_MS);

@@ -33,6 +33,8 @@ const prefixes = sealed(/** @type {Map<string, string>} */ (new Map()));
 let native;
 /** @type {SetupBindings["secrets"]} */
 export let secrets;
+/** The tenant was restored for a drill, in which no alarm runs. */
+export let isDrill = false;
 
 /**
  * The wrapped binding that installs all this before user code runs.
@@ -40,7 +42,7 @@ export let secrets;
  */
 export function setUp(bindings) {
   connectStubs(bindings);
-  secrets = bindings.secrets;
+  ({ secrets, isDrill } = bindings);
   for (const [name, prefix] of Object.entries(bindings.jurisdictions)) prefixes.set(name, prefix);
 
   const sample = bindings[bindings.namespaces[0]];

@@ -17,6 +17,7 @@ interface NodeBindings {
 type SetupBindings = NodeBindings & {
   /** One proves that orders are the node's. The other tells them from clients' requests to an object. */
   secrets: { orders: string; objects: string };
+  isDrill: boolean;
   namespaces: string[];
   /** Those whose classes are other functions'. */
   foreign: string[];

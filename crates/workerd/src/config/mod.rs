@@ -205,7 +205,7 @@ impl Plan<'_> {
             config.add_outbound(&mut worker);
         }
         platform::wire(&mut worker, &mut config, version, self.wirings);
-        calls::wire(&mut worker, &mut config, version, role);
+        calls::wire(&mut worker, &mut config, version, role, self.tenant.is_drill);
         if role != Role::Check {
             afterwork::wire(&mut worker, &mut config);
         }

@@ -47,7 +47,7 @@ pub async fn drill(rig: &Rig, fault: impl Future<Output = ()>) {
         unix_ms()
     };
     let ((ended, ()), prefix) = (join!(back_up, fault), format!("restored{began}"));
-    leasehold(rig, &["restore", &place, &url(&prefix)]).await;
+    leasehold(rig, &["restore", &place, &url(&prefix), "--live"]).await;
     let [_coordinator, node] = start(rig, &prefix).await;
     let mut read = script("drill.js");
     read.arg("--record").arg(rig.record());

@@ -112,7 +112,7 @@ async fn every_service_is_restored_from_a_backup() {
     let minio = &fleet.minio;
     let (place, copy) = (minio.add_bucket("backups"), minio.add_bucket("copy"));
     succeeds(offline(minio, &["backup", &place]).await, "Backup 1");
-    succeeds(offline(minio, &["restore", &place, &copy]).await, "Restored backup 1");
+    succeeds(offline(minio, &["restore", &place, &copy, "--live"]).await, "Restored backup 1");
     let mut restored = cluster_reaching(fleet.outside, minio, &copy).await;
     restored.ready().await;
     check_survivors(&restored, (minio, &copy), &probes).await;

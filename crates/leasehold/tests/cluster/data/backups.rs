@@ -189,7 +189,7 @@ async fn a_restore_serves_no_tenant_that_a_later_backup_knows_to_be_deleted_or_s
     succeeds(offline(&fleet.minio, &restore).await, "`leasehold tenant resume deleted` serves it");
     let restored = super::damaged::on_folder(&bucket).await;
     let listed = succeeds(restored.run(&["tenant", "list"]).await, "");
-    for (name, state) in [("kept", "active"), ("deleted", "suspended"), ("stopped", "suspended")] {
+    for (name, state) in [("kept", "drill"), ("deleted", "suspended"), ("stopped", "suspended")] {
         assert!(listed.lines().any(|line| line.contains(name) && line.contains(state)), "{listed}");
     }
 }

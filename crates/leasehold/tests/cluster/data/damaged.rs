@@ -162,7 +162,7 @@ async fn a_damaged_queue_and_schedule_are_revived() {
     shop.fleet.nodes[0].process.kill();
     let [place, bucket] = ["backups", "bucket"].map(|name| scratch.join(name));
     succeeds(offline(minio, &["backup", text(&place)]).await, "Backup 1");
-    succeeds(offline(minio, &["restore", text(&place), text(&bucket)]).await, "Restored");
+    succeeds(offline(minio, &["restore", text(&place), text(&bucket), "--live"]).await, "Restored");
     damage(&bucket, &message);
     damage(&bucket, cron);
 

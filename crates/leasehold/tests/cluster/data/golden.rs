@@ -174,7 +174,7 @@ async fn opens(folder: &Path) {
         if backup.exists() {
             succeeds(run(tools::leasehold(), &["verify", "--backup", text(&backup)]), "Sound");
             succeeds(
-                run(tools::leasehold(), &["restore", text(&backup), &url(&restored)]),
+                run(tools::leasehold(), &["restore", text(&backup), &url(&restored), "--live"]),
                 "Restored backup 1",
             );
             check(&restored, written).await;

@@ -110,7 +110,7 @@ impl Site {
         self.stop().await;
         [self.logs, "leasehold"].into_iter().for_each(|bucket| self.empty(bucket));
         succeeds(
-            self.offline(&["restore", text(&self.place), &self.shop.fleet.minio.url()]).await,
+            self.offline(&["restore", text(&self.place), &self.shop.fleet.minio.url(), "--live"]).await,
             "Restored",
         );
         self.shop.fleet.minio.add_bucket(logs);
