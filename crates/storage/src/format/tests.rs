@@ -96,6 +96,7 @@ fn version_1_files_are_still_read() {
     matches_golden("checkpoint.v1", checkpoint());
     matches_golden("segment.v1", segment());
     matches_golden("log-end.v1", LogEnd(Slot(900)));
+    matches_golden("descent.v1", Descent::since(2).followed_by(TermId(2, 0xa7)).followed_by(TermId(5, 0x3c)));
     let earlier = FileId::clone(&manifest().layers[0].pack.id);
     matches_golden(
         "earlier-sources.v1",
