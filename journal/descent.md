@@ -9,7 +9,7 @@ A model's review of the design traced both to the comparison of epochs, and prop
 ## The design
 
 - A term that assigns a shard first adds its number and its claim's random id to the map's *descent*. Each holding has the term that assigned it.
-- A node saves the descent in its bucket before its first note of assignment in that term.
+- A node saves the descent in its bucket beside its first note of assignment in that term, and at the end of that note.
 - A trace that is ahead of a holding is followed only if its owner's descent has the holding's term. Otherwise it is passed over.
 
 A copy that has served a shard has assigned it in a term that the other line never saw. One that has only been led has not, and still follows.
@@ -20,7 +20,7 @@ This was thought through before the code was written.
 
 | Invariant | The danger | What is done |
 | --- | --- | --- |
-| Nothing is served old or empty | A trace of the cluster's own line is passed over | The descent is saved before any trace, and is swept one sweep after its owner's last file. One that is damaged excludes no term, nor does one for the terms that it has forgotten |
+| Nothing is served old or empty | A trace of the cluster's own line is passed over | A note has the descent until that has its own file, and adoption waits for both. The file is swept one sweep after its owner's last file. One that is damaged excludes no term, nor does one for the terms that it has forgotten |
 | The same | A leader follows one bucket's trace, and then holds its own term against another bucket's later one | Following is a change of its own, `Reinstate`, which keeps the holding's term |
 | The same | A file is marked as passed over for one shard, and the leader dies before it has followed it for another | Marks wait until what was followed is saved |
 | The same | The abandoned line's higher epoch hides a true trace in the same bucket | A survey keeps the latest trace of each line |
@@ -47,12 +47,14 @@ None of these was built.
 | --- | --- |
 | One term for the whole map | A copy that went on without one region would give up that region's writes too |
 | Add each term as it begins | A coordinator that fails in a loop would push the useful terms out. The extra change would also hide by one that a node is ahead of its leader |
-| Put the descent in the note of assignment | Notes are swept while their owner's checkpoints and estate still count |
-| Save the descent beside the note, and not before it | A crash between the two leaves a true trace that looks foreign |
+| Put the descent only in the note of assignment | Notes are swept while their owner's checkpoints and estate still count |
+| Save the descent beside the note, and not in it too | A crash between the two leaves a true trace that looks foreign |
 
 ## Cost
 
-One more put before a node's first adoption in each term, beside the read of its estate. A survey reads one more file for each incarnation. A takeover before format 5 reads up to 64 claims at once. No time was measured.
+The first form saved the descent before the note, and we guessed that the read of the estate would hide that. In the simulation, the loss of a leader in a hand-over then stalled an object for 1.01 s, against a limit of 1 s. Now the two puts go side by side.
+
+So there is one more put for each of a node's first adoptions in a term. A survey reads one more file for each incarnation, and each note twice. A takeover before format 5 reads up to 64 claims at once. No time was measured.
 
 ## What is left
 

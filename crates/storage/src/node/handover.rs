@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
-    format::{Assigned, Descent, Epochs, Framed, Layer, Loss, Manifest, Record},
+    format::{Assigned, Descent, Epochs, FileId, Framed, Layer, Loss, Manifest, Record},
     recovery::inherit_or_mend,
     times::{ADOPTION_RETRY_IN_OUTAGE, FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY, SLOW_ADOPTION},
 };
@@ -51,27 +51,27 @@ impl StorageNode {
 
     /// The note is pinned until the holdings have the shards, so some file always shows that they came here.
     async fn note_and_adopt(self: Arc<Self>, source: Option<EstateId>, shards: Epochs) {
-        let id = self.pins.lock().new_file();
-        let note = Assigned { epochs: shards.clone(), source: source.clone().map(|EstateId(id)| id) };
-        let noting = async {
-            self.save_descent().await;
-            self.files.write(&self.bucket, id.key(Assigned::PART), note.to_frame()).await;
+        // Under one lock, so that a later descent always has a higher number.
+        let (id, descent) = {
+            let mut pins = self.pins.lock();
+            (pins.new_file(), self.descent.lock().clone())
         };
-        let noting = noting.shared();
+        let unsaved = Some(descent).filter(|it| *it != *self.saved_descent.lock());
+        let note = Assigned { epochs: shards.clone(), source: source.clone().map(|EstateId(id)| id) };
+        let noting = self.save_note(&id, note, unsaved).shared();
         let adopt = |shards| self.clone().adopt_from(source.clone(), shards, noting.clone());
         let adopting = async { join_all(adopt(shards).await.into_iter().map(adopt)).await };
         futures::join!(noting.clone(), adopting);
     }
 
-    /// It comes before any trace, since a leader passes over the traces that have none.
-    async fn save_descent(&self) {
-        let mut saved = self.saved_descent.lock().await;
-        let descent = self.descent.lock().clone();
-        if *saved != descent {
-            let id = self.pins.lock().new_file();
-            self.files.write(&self.bucket, id.key(Descent::PART), descent.to_frame()).await;
-            *saved = descent;
-        }
+    /// A leader passes over a trace whose descent it can't find. So until that has its own file, it also follows the note,
+    /// and neither put waits for the other.
+    async fn save_note(&self, id: &FileId, note: Assigned, unsaved: Option<Descent>) {
+        let write = |part, content| self.files.write(&self.bucket, id.key(part), content);
+        let Some(descent) = unsaved else { return write(Assigned::PART, note.to_frame()).await };
+        let both = [note.to_frame(), descent.to_frame()].concat().into();
+        futures::join!(write(Assigned::PART, both), write(Descent::PART, descent.to_frame()));
+        *self.saved_descent.lock() = descent;
     }
 
     /// Keeps trying shards whose state can't be read, in case the store or the file comes back.

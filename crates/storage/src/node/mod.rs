@@ -85,7 +85,7 @@ struct Backlog {
     folded_bytes: u64,
 }
 
-/// No two of these locks are held at once, except that `grants` may be held to take another, and
+/// No two of these locks are held at once, except that `grants` may be held to take another, `pins` to take `descent`, and
 /// `holdings` to take `freeze_wanted`, the forgotten namespaces or the alarms, in that order.
 struct StorageNode {
     env: Env,
@@ -95,7 +95,7 @@ struct StorageNode {
     format: Mutex<Format>,
     /// The map's, as last heard, and as last saved.
     descent: Mutex<Descent>,
-    saved_descent: tokio::sync::Mutex<Descent>,
+    saved_descent: Mutex<Descent>,
     files: Files,
     bucket: Bucket,
     writer: LogWriter,

@@ -30,6 +30,7 @@ use crate::{
     Fault,
     format::{
         Assigned, Checkpoint, Decoded, Descent, Epochs, FileId, Framed, Manifest, PART_BYTES, STATE_PREFIX,
+        frame,
     },
     packs::{Files, MANIFEST_COPIES},
     times::{BETWEEN_READS, READ_PATIENCE},
@@ -166,13 +167,30 @@ pub(super) fn needed_descents(
     keys.filter(|(owner, _)| is_live(owner) || writers.contains(owner)).map(|(_, key)| key.into()).collect()
 }
 
-/// One that can't be read excludes no term.
+/// One that can't be read excludes no term. A note may have a later one, whose own file was never saved.
 async fn read_descents(env: &Env, bucket: &Bucket, listing: &[Listed]) -> Result<Descents, Fault> {
-    let reads = descent_keys(listing).into_iter().map(|(owner, key)| {
-        let reading = read(env.clone(), bucket.clone(), vec![key.into()], Descent::from_frame);
-        reading.map_ok(move |found| (owner, found.flatten().unwrap_or(Descent::since(u64::MAX))))
+    let notes = listing.iter().map(|file| file.key.as_str()).filter(|key| key.ends_with(Assigned::PART));
+    let keys = notes.chain(descent_keys(listing).into_values());
+    let in_order = BTreeSet::from_iter(keys.filter_map(|key| Some((FileId::parse_key(key)?, key))));
+    let reads = in_order.into_iter().map(|((owner, _), key)| {
+        let unknown = key.ends_with(Descent::PART).then(|| Descent::since(u64::MAX));
+        let reading = read(env.clone(), bucket.clone(), vec![key.into()], descent_in);
+        reading.map_ok(move |found| found.flatten().unwrap_or(unknown).map(|descent| (owner, descent)))
     });
-    stream::iter(Vec::from_iter(reads)).buffered(READS_IN_FLIGHT).try_collect().await
+    let found: Vec<_> = stream::iter(Vec::from_iter(reads)).buffered(READS_IN_FLIGHT).try_collect().await?;
+    let mut descents = Descents::new();
+    descents.extend(found.into_iter().flatten());
+    Ok(descents)
+}
+
+fn descent_in(file: &[u8]) -> Decoded<Option<Descent>> {
+    let rest = if file.starts_with(&Assigned::MAGIC) { split_note(file)?.1 } else { file };
+    (!rest.is_empty() || file.is_empty()).then(|| Descent::from_frame(rest)).transpose()
+}
+
+/// The note's frame, and that of any descent.
+fn split_note(file: &[u8]) -> Decoded<(&[u8], &[u8])> {
+    Ok(file.split_at(frame::length(file)?.min(file.len())))
 }
 
 /// The version of the map by which a bucket was last swept.
@@ -327,7 +345,8 @@ async fn read_once<T>(
 
 fn decode(frame: &[u8]) -> Decoded<(Stage, Epochs)> {
     if frame.starts_with(&Assigned::MAGIC) {
-        Assigned::from_frame(frame).map(|note| (Stage::Assigned(note.source.map(EstateId)), note.epochs))
+        Assigned::from_frame(split_note(frame)?.0)
+            .map(|note| (Stage::Assigned(note.source.map(EstateId)), note.epochs))
     } else if frame.starts_with(&Checkpoint::MAGIC) {
         Checkpoint::from_frame(frame).map(|checkpoint| (Stage::Held, checkpoint.manifest.epochs))
     } else {
