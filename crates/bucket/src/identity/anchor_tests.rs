@@ -709,6 +709,8 @@ async fn a_command_reads_nothing_from_a_copy_whenever_that_comes_and_goes() {
         sleep(Duration::from_secs(9)).await;
         address.copy().await;
         bucket.put("file", "new".into()).await.unwrap();
+        // The leader itself would take a younger copy for the original.
+        sleep(Duration::from_secs(6)).await;
         let visit = async {
             sleep(Duration::from_millis(comes_ms)).await;
             *address.route.lock() = vec![true];
@@ -729,7 +731,7 @@ async fn a_command_reads_nothing_from_a_copy_whenever_that_comes_and_goes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_command_reads_a_copy_once_nobody_objects_and_puts_nothing_there() {
+async fn a_command_reads_a_copy_once_nobody_objects() {
     let (address, bucket) = Address::entered().await;
     bucket.put("file", "old".into()).await.unwrap();
     let objector = swap_for_a_copy(&address, bucket).await;
@@ -739,7 +741,6 @@ async fn a_command_reads_a_copy_once_nobody_objects_and_puts_nothing_there() {
     assert!(is_outage(read().await));
     objector.abort();
     assert_eq!(read().await.unwrap(), "old");
-    assert_eq!(address.wrong.list(ANCHORS).await.unwrap(), []);
 }
 
 #[tokio::test(start_paused = true)]

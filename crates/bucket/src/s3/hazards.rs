@@ -176,7 +176,7 @@ mod tests {
                 }
                 ("GET", "/minio/admin/v3/info", None) => (403, String::new()),
                 ("GET", ..) => (404, String::new()),
-                _ => (200, "<DeleteResult></DeleteResult>".into()),
+                _ => (200, "<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>".into()),
             };
             let head = Response::builder().status(status).header(SERVER, "MinIO").header("etag", "1");
             Ok(head.body(body.into()).unwrap())

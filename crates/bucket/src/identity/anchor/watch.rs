@@ -66,9 +66,11 @@ impl Anchored {
         tracing::info!(bucket = %self.url, ?wait, "making sure that the bucket is no old copy");
         let (mut left, mut counted_at) = (wait, self.env.now());
         while !left.is_zero() {
-            self.env.sleep_until(counted_at + STEP.min(left)).await;
+            let step = STEP.min(left);
+            self.env.sleep_until(counted_at + step).await;
             let now = self.env.now();
-            left = left.saturating_sub((now - std::mem::replace(&mut counted_at, now)).min(LONGEST_STEP));
+            left = left
+                .saturating_sub((now - std::mem::replace(&mut counted_at, now)).clamp(step, LONGEST_STEP));
             self.state.lock().objections.read_afresh();
             self.looking_meanwhile(first_answer(&self.env, 0, || self.past_blips(&look))).await?;
         }
