@@ -359,10 +359,13 @@ impl Shared {
         Some(until)
     }
 
-    fn note_put(&self, slot: Slot, bytes: usize) {
-        if let Some(sent) = self.state.lock().sent_mut(slot) {
+    /// Returns whether no other slot is on its way.
+    fn note_put(&self, slot: Slot, bytes: usize) -> bool {
+        let mut state = self.state.lock();
+        if let Some(sent) = state.sent_mut(slot) {
             (sent.bytes, sent.puts) = (bytes, sent.puts.saturating_add(1));
         }
+        state.sent.len() == 1
     }
 
     fn note_answer(&self, slot: Slot) -> Option<Tick> {
@@ -438,14 +441,15 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
     let is_shown = watch::Sender::new(false);
     let send = || {
         unrefused.send_modify(|puts| *puts += 1);
-        writer.upgrade().inspect(|shared| shared.note_put(slot, bytes.len()));
+        let is_alone = writer.upgrade().is_some_and(|shared| shared.note_put(slot, bytes.len()));
         let proof = sight::watch_for(&writer, slot, bytes.len(), &is_shown);
-        movement.watch(async {
+        let (log, key, bytes, writer, unrefused) = (&log, &key, &bytes, &writer, &unrefused);
+        movement.watch(async move {
             let (began, own) = (env.now(), leasehold_bucket::Progress::new(env));
             let (told, answered_at) = (writer.clone(), Arc::new(Mutex::new(None)));
             let noted = answered_at.clone();
             let tell = move || *noted.lock() = told.upgrade().and_then(|shared| shared.note_answer(slot));
-            let attempt = attempt(&log, &key, &bytes, proof.map(FutureExt::boxed), &unrefused);
+            let attempt = attempt(log, key, bytes, proof.map(FutureExt::boxed), unrefused);
             let answer = own.watch(on_answer(tell, attempt)).await;
             if let Some(shared) = writer.upgrade() {
                 let mut state = shared.state.lock();
@@ -454,7 +458,7 @@ async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Op
                         (answer.is_ok(), answered_at.lock().unwrap_or(env.now()));
                 }
                 if answer.is_ok() {
-                    state.pace.answered((env.now() - began).saturating_sub(transfer));
+                    state.pace.answered((env.now() - began).saturating_sub(transfer), is_alone);
                 } else if own.moved_at() != Tick::default() {
                     state.sent_mut(slot).into_iter().for_each(|sent| sent.movement = None);
                 }

@@ -3,12 +3,18 @@
 //! One slow put holds up every slot after it, so a late one is sent again beside itself. That adds
 //! load just when the store may have too much, so such copies are rationed. A store that is slow, or
 //! refuses puts, gets fewer and larger ones.
+//!
+//! A store that is far has room for several puts at once, and one that is short of CPU or disks has not. They differ in
+//! whether a put that is sent beside others takes longer than one that is sent alone.
 
 use std::{collections::VecDeque, time::Duration};
 
 use leasehold_model::Tick;
 
 const SAMPLES: usize = 64;
+const LONE_SAMPLES: u32 = 16;
+/// So many puts are in flight at a store that has room.
+const MOST_AT_ONCE: f64 = 4.0;
 /// With fewer timed puts than this, none counts as late.
 const FEWEST_SAMPLES: usize = 10;
 /// Timers and schedulers are no more exact than this.
@@ -28,6 +34,8 @@ pub(super) struct Pace {
     samples: VecDeque<Duration>,
     median: Duration,
     p90: Duration,
+    /// A moving average of the puts that had the log to themselves.
+    lone_put: Option<Duration>,
     credit: u32,
     /// No put is late before this, if it is longer than [`SOONEST_COPY`].
     pub harmless_delay: Duration,
@@ -37,7 +45,11 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn answered(&mut self, took: Duration) {
+    pub fn answered(&mut self, took: Duration, was_alone: bool) {
+        if was_alone {
+            self.lone_put =
+                Some(self.lone_put.map_or(took, |usual| (usual * (LONE_SAMPLES - 1) + took) / LONE_SAMPLES));
+        }
         if self.samples.len() == SAMPLES {
             self.samples.pop_front();
         }
@@ -68,10 +80,14 @@ impl Pace {
         self.samples.len() >= FEWEST_SAMPLES && self.median < QUICK_PUT
     }
 
-    /// A quarter of a put's time adds little to it. One quick put shows that a slow spell is over.
+    /// A quarter of a put's time adds little to it. Once puts take twice as long as a lone one, they go one at a time.
+    /// One quick put shows that a slow spell is over.
     pub fn gap(&self) -> Duration {
         let put = self.median.min(self.samples.back().copied().unwrap_or_default());
-        self.forced_gap.max(put / 4).min(LONGEST_GAP)
+        let crowding =
+            self.lone_put.filter(|lone| *lone < put).map_or(1.0, |lone| put.div_duration_f64(lone));
+        let share = (crowding.powi(2) / MOST_AT_ONCE).min(1.0);
+        self.forced_gap.max(put.mul_f64(share)).min(LONGEST_GAP)
     }
 
     pub fn late_after(&self) -> Option<Duration> {
