@@ -155,4 +155,6 @@ impl Log {
 #[cfg(test)]
 mod narrow_tests;
 #[cfg(test)]
+mod sight_tests;
+#[cfg(test)]
 mod tests;

@@ -95,3 +95,21 @@ impl Pace {
         allows
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The gap on a store that takes 8 ms over a lone put.
+    fn gap_ms(together_ms: u64) -> u128 {
+        let mut pace = Pace::default();
+        (0..20).for_each(|_| pace.answered(Duration::from_millis(8), true));
+        (0..64).for_each(|_| pace.answered(Duration::from_millis(together_ms), false));
+        pace.gap().as_millis()
+    }
+
+    #[test]
+    fn puts_go_four_at_a_time_unless_that_slows_them() {
+        assert_eq!([8, 12, 16, 40].map(gap_ms), [2, 6, 16, 40]);
+    }
+}

@@ -89,3 +89,43 @@ impl Sight {
         question.unsaved.iter().filter(|file| !is_shown(file)).map(|(slot, _)| *slot).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES: u64 = 50;
+
+    /// The slots that a listing proves, when 6 was sent once, 7 twice, and 8 to 10 are on their way.
+    fn proven(listing: &[File]) -> Vec<u64> {
+        let (mut sight, now) = (Sight::default(), Tick::default());
+        sight.note_sent_once(Neighbour::new((Slot(6), BYTES), now, now));
+        sight.note_ours(Neighbour::new((Slot(7), BYTES), now, now));
+        let question = sight.question(now, Duration::ZERO, files(&[8, 9, 10])).unwrap();
+        sight.answer(&question, |file| listing.contains(file));
+        (8..12).filter(|slot| sight.has_seen(Slot(*slot))).collect()
+    }
+
+    fn files(slots: &[u64]) -> Vec<File> {
+        slots.iter().map(|slot| (Slot(*slot), BYTES)).collect()
+    }
+
+    #[test]
+    fn a_listing_proves_only_an_unbroken_run_beside_both_known_slots() {
+        assert_eq!(proven(&files(&[6, 7, 8, 9, 10, 11])), [8, 9, 10]);
+        assert_eq!(proven(&files(&[6, 7, 8, 10])), [8]);
+        for lacking in [[7, 8, 9, 10], [6, 8, 9, 10], [6, 7, 9, 10]] {
+            assert_eq!(proven(&files(&lacking)), [0; 0], "{lacking:?}");
+        }
+        let seal = (Slot(9), crate::SEAL_BYTES);
+        assert_eq!(proven(&[files(&[6, 7, 8, 10]), vec![seal]].concat()), [8]);
+    }
+
+    #[test]
+    fn a_landmark_that_an_old_copy_may_have_proves_nothing() {
+        let (mut sight, then) = (Sight::default(), Tick::default());
+        sight.note_sent_once(Neighbour::new((Slot(6), BYTES), then, then));
+        sight.note_ours(Neighbour::new((Slot(6), BYTES), then, then));
+        assert!(sight.question(then + OLDEST_LANDMARK * 2, Duration::ZERO, files(&[7])).is_none());
+    }
+}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_model::{Slot, Task, Tick};
+use leasehold_timing::saves;
 use tokio::sync::mpsc;
 
 use super::{Storage, StorageNode};
@@ -113,8 +114,10 @@ pub async fn apply(node: Arc<StorageNode>, mut sent: mpsc::UnboundedReceiver<Sen
             return node.stop();
         }
         let Sent { number, slot, records, bytes, at } = batch;
+        let took = node.env.now() - at;
+        saves::saved(number, took);
         node.standing.send_modify(|standing| standing.saved_through = number.next());
-        metrics::histogram!("leasehold_storage_segment_seconds").record(node.env.now() - at);
+        metrics::histogram!("leasehold_storage_segment_seconds").record(took);
 
         let mut holdings = node.holdings.write();
         node.alarms.follow(&records);

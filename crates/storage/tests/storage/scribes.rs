@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use leasehold_bucket::Store;
 use leasehold_model::{Address, CallError, Transport};
 use leasehold_storage::{OpenError, Storage, settle};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{archive::contents, world::*};
 
@@ -51,6 +52,26 @@ async fn write_through_scribes(world: &World, owner: &TestNode) {
     let before = world.keys("logs/").await;
     for number in 0..5 {
         owner.write(place(0, number), b"only with scribes").await;
+    }
+    assert_eq!(world.keys("logs/").await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scribe_puts_at_once_while_its_store_has_room() {
+    let (world, owner) = with_scribes().await;
+    let objects = join_all((0..2).map(|number| owner.restored(place(0, number)))).await;
+    let write = async |object: usize, after: Duration| {
+        sleep(after).await;
+        let began = Instant::now();
+        objects[object].commit(put(b"only with scribes")).unwrap();
+        objects[object].gate().pass().await.unwrap();
+        began.elapsed()
+    };
+    let before = world.keys("logs/").await;
+    for round in 0..10 {
+        let times = tokio::join!(write(0, Duration::ZERO), write(1, ROUND_TRIP / 4));
+        assert_eq!(times, (ROUND_TRIP, ROUND_TRIP), "round {round}");
+        sleep(Duration::from_millis(round)).await;
     }
     assert_eq!(world.keys("logs/").await, before);
 }

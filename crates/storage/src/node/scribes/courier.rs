@@ -10,6 +10,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_model::{Address, Slot, flaw};
+use leasehold_timing::saves;
 use tokio::sync::mpsc;
 
 use super::format::{Delivery, Message, Parcel, Receipt, SharedLogId};
@@ -97,6 +98,7 @@ impl StorageNode {
                 shared.told.fetch_max(told.0, Relaxed);
                 let is_kept = receipt.number == shared.log.number;
                 if let Some(batch) = number.filter(|_| is_kept || flaw("any-log-counts")) {
+                    saves::receipt(self.incarnation, batch, &shared.address);
                     self.saved.send_if_modified(|saved| saved.count(batch));
                 }
                 if is_kept {

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketError, persist};
 use leasehold_log::{Deposed, Log, LogWriter, SEAL_BYTES};
 use leasehold_model::{Incarnation, Slot, flaw};
+use leasehold_timing::{Phase, Timer, saves};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -93,6 +94,8 @@ impl Storage {
             let known = witnessed.own_logs.entry(owner).or_default();
             *known = needed_slots.max(*known);
         }
+        let timer =
+            batch.as_ref().map(|batch| Timer::for_peer(saves::leg_of(owner, batch.number), Phase::Put));
         let (present, slot) = {
             let inbox = &mut *scribe.inbox.lock();
             let known = inbox.logged.entry(owner).or_default();
@@ -111,7 +114,7 @@ impl Storage {
         let mut saved = scribe.saved.subscribe();
         let is_answer = |now: &Receipt| (now.number, now.saved) > (present, slot);
         let receipt = async { saved.wait_for(is_answer).await.map(|now| *now) };
-        Some(node.unless_deposed(receipt).await.ok()?.ok()?.encode(0))
+        Some(Timer::time(timer, node.unless_deposed(receipt)).await.ok()?.ok()?.encode(0))
     }
 }
 
