@@ -80,8 +80,8 @@ struct Sent {
     bytes: u64,
     puts: u32,
     is_failing: bool,
-    /// When it wanted a listing, if that was before its put was answered.
-    listing_due: Option<Tick>,
+    /// When the listing that it wanted ahead of its put's answer was sent.
+    listed_at: Option<Tick>,
     /// When the last listing that failed to show it was sent.
     unlisted_at: Option<Tick>,
     /// `None` once the store has taken its bytes and refused them. To send it is then no sign that it will be saved.

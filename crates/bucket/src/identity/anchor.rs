@@ -85,6 +85,8 @@ struct State {
     last_look: Tick,
     /// How long the last of a look's reads took.
     round_trip: Duration,
+    /// About the least that those have lately taken.
+    distance: Duration,
     missing: Option<Lack>,
     /// A request has failed since the anchor was seen, as they do while a store is replaced.
     has_failed: bool,
@@ -138,6 +140,7 @@ impl Anchored {
             seen_at: now,
             last_look: now,
             round_trip: Duration::ZERO,
+            distance: Duration::MAX,
             missing: None,
             has_failed: false,
             own: None,
@@ -199,7 +202,9 @@ impl Anchored {
         match measured("look", self.store.get(key, range)).await {
             Err(outage @ BucketError::Unavailable(_)) => Err(outage),
             answer => {
-                self.state.lock().round_trip = self.env.now() - sent;
+                let (mut state, took) = (self.state.lock(), self.env.now() - sent);
+                (state.round_trip, state.distance) =
+                    (took, took.min(state.distance.saturating_add(state.distance / 4)));
                 Ok(answer.ok())
             }
         }
@@ -421,9 +426,14 @@ impl Anchored {
     /// A listing shows a writer only that its own slots are there. A look would also ask for what others know: an anchor
     /// that has just been heard of, and their objections. So that is done beside the listing, and seldom needs a request.
     async fn fits_news(&self) -> Result<bool, BucketError> {
-        self.state.lock().objections.is_wanted = true;
+        let is_due = {
+            let state = &mut *self.state.lock();
+            state.objections.is_wanted = true;
+            state.objections.is_due_beside_a_listing(self.env.now(), state.distance)
+        };
         match self.known(|known| known.unseen.is_empty()) {
             Some(false) => self.look().await,
+            _ if !is_due => Ok(true),
             _ => Ok(self.heed_objection().await?.is_none()),
         }
     }

@@ -13,7 +13,7 @@ use leasehold_bucket::Listed;
 use leasehold_model::{Slot, Tick};
 use tokio::sync::Notify;
 
-use super::{Shared, State, pace::LONGEST_GAP, samples::Samples, sight::Question};
+use super::{Sent, Shared, State, pace::LONGEST_GAP, samples::Samples, sight::Question};
 
 /// So many listings are in flight at most, while they take their usual time.
 const MOST_AT_ONCE: u32 = 2;
@@ -80,6 +80,12 @@ enum Turn {
     Never,
 }
 
+impl Sent {
+    fn was_listed_too_early(&self) -> bool {
+        self.listed_at.is_some() && self.unlisted_at >= self.listed_at
+    }
+}
+
 impl State {
     fn question(&self, now: Tick) -> Option<Question> {
         let waited = self.prefix.unsaved().next().map_or(Duration::ZERO, |oldest| now - oldest.first_sent);
@@ -144,17 +150,24 @@ pub(super) async fn list_ahead(writer: &Weak<Shared>, slot: Slot) -> Option<()> 
         lookout.is_needed.then(|| env.now() + *lookout.lag.get_or_insert(lookout.puts.median / 4))?
     };
     drop(shared);
-    let mut turn = Turn::At(due);
-    while let Turn::At(time) = turn {
-        env.sleep_until(time).await;
+    let mut turn = due;
+    loop {
+        env.sleep_until(turn).await;
         let shared = writer.upgrade()?;
-        let mut state = shared.state.lock();
-        let is_seen = state.sight.has_seen(slot);
-        state.prefix.undecided(slot).filter(|sent| !sent.has_landed && !is_seen)?.listing_due = Some(due);
-        drop(state);
-        turn = shared.want_listing(slot, due);
+        {
+            let state = shared.state.lock();
+            state.prefix.get(slot).filter(|sent| !sent.has_landed && !state.sight.has_seen(slot))?;
+        }
+        match shared.want_listing(slot, due) {
+            Turn::At(time) => turn = time,
+            Turn::Never => return None,
+            Turn::Taken => {
+                let state = &mut *shared.state.lock();
+                state.prefix.undecided(slot)?.listed_at = Some(state.lookout.last_sent);
+                return Some(());
+            }
+        }
     }
-    Some(())
 }
 
 /// For a put that was sent at `began` and has just succeeded. It says whether the right store has the slot.
@@ -170,15 +183,19 @@ pub(super) async fn prove(writer: Weak<Shared>, slot: Slot, began: Tick) -> Opti
     };
     loop {
         let (listed, shared) = (listings.notified(), writer.upgrade()?);
-        let is_settled = {
+        let hoped_for_until = {
             let state = shared.state.lock();
-            state.sight.has_seen(slot)
-                || state.prefix.get(slot).is_none_or(|it| it.unlisted_at >= Some(answered_at))
+            let sent = state.prefix.get(slot).filter(|sent| sent.unlisted_at < Some(answered_at));
+            let Some(sent) = sent.filter(|_| !state.sight.has_seen(slot) && env.now() < deadline) else {
+                break;
+            };
+            // The listing that went ahead seldom comes too early, so it gets twice its usual time.
+            sent.listed_at
+                .filter(|_| !sent.was_listed_too_early())
+                .map(|at| at + 2 * state.lookout.listings.median)
         };
-        if is_settled || env.now() >= deadline {
-            break;
-        }
-        let until = match shared.want_listing(slot, answered_at) {
+        let turn = hoped_for_until.filter(|time| *time > env.now()).map(Turn::At);
+        let until = match turn.unwrap_or_else(|| shared.want_listing(slot, answered_at)) {
             Turn::Taken => deadline,
             Turn::At(time) => time.min(deadline),
             Turn::Never => break,
@@ -190,7 +207,7 @@ pub(super) async fn prove(writer: Weak<Shared>, slot: Slot, began: Tick) -> Opti
     let state = &mut *shared.state.lock();
     if let Some(sent) = state.prefix.undecided(slot) {
         sent.answered_at = Some(env.now());
-        state.lookout.adjust_lag(sent.listing_due.is_some_and(|due| sent.unlisted_at >= Some(due)));
+        state.lookout.adjust_lag(sent.was_listed_too_early());
     }
     Some(state.sight.has_seen(slot))
 }
