@@ -162,6 +162,25 @@ async fn a_trimmed_slot_that_a_late_put_brings_back_is_trimmed_again() {
     assert_eq!(store.get(&key, None).await, Err(BucketError::NotFound));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_gradual_trim_deletes_a_little_at_a_time_and_gets_past_failures() {
+    let store = Arc::new(MemoryStore::default());
+    let writer = Moody::log(&store, 0).writer(16);
+    for _ in 0..1000 {
+        writer.room().await.unwrap();
+        writer.append("segment".into());
+    }
+    writer.saved(Slot(999)).await.unwrap();
+    let count = async || store.list("log/").await.unwrap().len();
+    let soon = async {
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        count().await
+    };
+    let trim = async { while writer.trim_gradually(Slot(950)).await.is_err() {} };
+    let (soon, trimmed) = tokio::join!(soon, tokio::time::timeout(Duration::from_secs(60), trim));
+    assert!(soon > 400 && trimmed.is_ok() && count().await < 80, "{soon}, then {}", count().await);
+}
+
 fn quiet_log() -> (Bucket, Log) {
     let bucket = Bucket::in_memory();
     (bucket.clone(), Log::new(Env::system(), bucket, "log"))

@@ -19,7 +19,10 @@ mod sight;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::try_join_all};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, try_join_all},
+};
 use leasehold_bucket::BucketError;
 use leasehold_model::{Slot, Tick};
 use parking_lot::Mutex;
@@ -52,6 +55,10 @@ const LONGEST_LULL: Duration = Duration::from_secs(3);
 /// A copy of a put is taken to have landed by then, if it ever does. A later one leaves its slot until the log ends.
 const LATEST_LANDING: Duration = Duration::from_secs(60);
 const MOST_REPEATED: usize = 4096;
+/// A gradual trim deletes this many slots at a time, or more if it would otherwise take over [`MOST_STEPS`].
+const SLOTS_A_STEP: usize = 16;
+const MOST_STEPS: usize = 64;
+const TRIM_STEP: Duration = Duration::from_millis(50);
 
 /// The log was sealed, or another writer took the slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -277,6 +284,15 @@ impl LogWriter {
     /// Deletes the slots below `below`, but for signposts, as far as that is safe yet. Slot 0 is kept
     /// for good, so that no rival can start the same log again. After an error, call it again later.
     pub async fn trim(&self, below: Slot) -> Result<(), BucketError> {
+        self.trim_in_steps(below, 1).await
+    }
+
+    /// The same, over about 3 s at most. A store that deletes hundreds of files at once is slow with puts meanwhile.
+    pub async fn trim_gradually(&self, below: Slot) -> Result<(), BucketError> {
+        self.trim_in_steps(below, MOST_STEPS).await
+    }
+
+    async fn trim_in_steps(&self, below: Slot, most_steps: usize) -> Result<(), BucketError> {
         let (trimmed, below, again) = {
             let (state, now) = (self.0.state.lock(), self.0.log.env.now());
             let before = state.trimmed.unwrap_or_default();
@@ -293,13 +309,20 @@ impl LogWriter {
             let key = log.key(slot);
             first_answer(&log.env, 0, || log.bucket.put(&key, signpost.clone())).await
         };
-        futures::try_join!(
-            log.delete(
-                trimmed_between(before, below)
-                    .chain(again.iter().copied().filter(|slot| is_trimmed(*slot, before)))
-            ),
-            try_join_all(signposts_between(before, below).map(post))
-        )?;
+        let late = again.iter().copied().filter(|slot| is_trimmed(*slot, before));
+        let slots = Vec::from_iter(trimmed_between(before, below).chain(late));
+        let delete = async {
+            let (mut left, mut outcome, mut due) = (Vec::new(), Ok(()), None);
+            for step in slots.chunks(slots.len().div_ceil(most_steps).max(SLOTS_A_STEP)) {
+                OptionFuture::from(due.map(|due| log.env.sleep_until(due))).await;
+                due = Some(log.env.now() + TRIM_STEP);
+                // Those of a step that failed go with the next, or a flaky store would fail every long trim.
+                left.extend(step);
+                outcome = log.delete(left.iter().copied()).await.inspect(|()| left.clear());
+            }
+            outcome
+        };
+        futures::try_join!(delete, try_join_all(signposts_between(before, below).map(post)))?;
         let mut state = self.0.state.lock();
         state.trimmed = state.trimmed.max(Some(below));
         state.repeated.retain(|(slot, _)| Some(slot) > again.last());

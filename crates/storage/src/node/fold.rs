@@ -96,7 +96,7 @@ struct Summary {
 async fn trim(node: Arc<StorageNode>, mut below: watch::Receiver<Slot>) {
     while below.changed().await.is_ok() {
         let below = *below.borrow_and_update();
-        if let Err(cause) = node.writer.trim(below).await {
+        if let Err(cause) = node.writer.trim_gradually(below).await {
             tracing::debug!(%cause, "could not trim the log; the next fold will");
         }
     }

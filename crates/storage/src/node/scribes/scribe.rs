@@ -234,13 +234,14 @@ async fn trim(
     writer: &LogWriter,
     needed_from: &Mutex<(Slot, Slot)>,
 ) -> Result<(), Deposed> {
-    let mut trimmed_at = Slot(0);
+    let (mut trimmed_at, mut began) = (Slot(0), node.env.now());
     loop {
-        node.env.sleep(TRIM_EVERY).await;
+        node.env.sleep_until(began + TRIM_EVERY).await;
+        began = node.env.now();
         let (slot, below) = *needed_from.lock();
         if slot > trimmed_at {
             writer.saved(slot).await?;
-            match writer.trim(below).await {
+            match writer.trim_gradually(below).await {
                 Ok(()) => trimmed_at = slot,
                 Err(cause) => tracing::debug!(%cause, "could not trim a shared log yet"),
             }
