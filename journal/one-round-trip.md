@@ -45,7 +45,7 @@ This was worked out before the code was written.
 | | A copy is made while slot 8 is on its way. It has 7 and gets 9, and 8 is confirmed in the original | A listing proves only an unbroken run. 6313473 asked for no such thing |
 | | A shared listing is older than a slot that it shows, so its landmarks are too | It counts only for the slots that had been sent before it |
 | | A listing shows a file that the store has not yet made durable | The put's answer is still needed |
-| | On a near store every look read the objections, and asked for an anchor that had just been heard of. Listings did neither | Both are now done beside the listing. Far stores gain that too |
+| | On a near store every look read the objections, and asked for an anchor that had just been heard of. Listings did neither | Both are now done beside the listing. A far store, where a busy log read no objections, reads them every 2 s |
 | The fence | A listing shows a seal, and it is taken for our slot | Its length differs, and the put was refused |
 | | A trim that takes seconds is broken off, or overtaken by a seal | Deletes already landed in any order and at any time |
 | No stale output | A scribe or a listing that is quicker lets output go sooner | The gate's conditions are unchanged |

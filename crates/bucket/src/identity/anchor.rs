@@ -52,6 +52,8 @@ use crate::{
 
 /// While there are requests. A wrong store that stays for longer is seen.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Objections are read beside listings at a store that answers this quickly. At a slower one the next look reads them.
+const NEAR: Duration = Duration::from_millis(5);
 /// Time for a look to be lost or slow. After that, a wrong store may have come and gone.
 pub(super) const LONGEST_UNSEEN: Duration = Duration::from_secs(5);
 /// One miss puts the requests that are under way in doubt. It takes this many to stop new ones.
@@ -426,15 +428,15 @@ impl Anchored {
     /// A listing shows a writer only that its own slots are there. A look would also ask for what others know: an anchor
     /// that has just been heard of, and their objections. So that is done beside the listing, and seldom needs a request.
     async fn fits_news(&self) -> Result<bool, BucketError> {
-        let is_due = {
+        let is_near = {
             let state = &mut *self.state.lock();
             state.objections.is_wanted = true;
-            state.objections.is_due_beside_a_listing(self.env.now(), state.distance)
+            state.distance < NEAR
         };
         match self.known(|known| known.unseen.is_empty()) {
             Some(false) => self.look().await,
-            _ if !is_due => Ok(true),
-            _ => Ok(self.heed_objection().await?.is_none()),
+            _ if is_near => Ok(self.heed_objection().await?.is_none()),
+            _ => Ok(true),
         }
     }
 

@@ -18,7 +18,7 @@ use super::{Sent, Shared, State, pace::LONGEST_GAP, samples::Samples, sight::Que
 /// So many listings are in flight at most, while they take their usual time.
 const MOST_AT_ONCE: u32 = 2;
 /// The lag settles where one put in so many has a listing that came too early.
-const PUTS_TO_A_WASTED_LISTING: u32 = 8;
+const PUTS_TO_A_WASTED_LISTING: u32 = 16;
 /// A store whose listings are of no use gets one for so many slots, in case they mend.
 const MOST_SKIPPED: u64 = 64;
 /// An answered put waits at least this long for a listing.

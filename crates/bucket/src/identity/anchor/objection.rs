@@ -20,8 +20,6 @@ use crate::{BucketError, identity::ANCHORS, s3::on_one_connection, store::measur
 
 /// The least time between one process's puts of the file, and for how long a reading that finds nothing is good.
 const PERIOD: Duration = Duration::from_millis(250);
-/// Beside listings, a store that is slower than [`PERIOD`] allows for is read less often.
-const ROUND_TRIPS_TO_A_READING: u32 = 50;
 /// A process that lives meets each of its buckets twice in this time, even at rest.
 const NOTICE: Duration = LONGEST_UNSEEN.saturating_mul(2);
 
@@ -62,10 +60,6 @@ struct Upheld {
 impl Objections {
     pub fn read_afresh(&mut self) {
         self.clear_until = Tick::default();
-    }
-
-    pub fn is_due_beside_a_listing(&self, now: Tick, distance: Duration) -> bool {
-        now + PERIOD >= self.clear_until + distance.saturating_mul(ROUND_TRIPS_TO_A_READING).min(LOOK_EVERY)
     }
 
     /// Whether its author may still be running.
