@@ -1,6 +1,6 @@
 //! A node as a scribe: it puts other nodes' batches in a shared log, and answers once they are saved.
 //!
-//! It is paced as an owner is: it puts at once while the store has room, and its slots grow as the store fills.
+//! It is paced as an owner is: it puts at once while the store and its budget have room, and its slots grow as they fill.
 //!
 //! A batch is dropped only when its owner says that its own log holds it, or the map shows that the
 //! owner is settled. Whoever settles an owner seals this log, and the scribe starts another.
@@ -45,6 +45,7 @@ struct Inbox {
     next_slot: Slot,
     batches: Vec<SharedBatch>,
     bytes: usize,
+    is_second: bool,
     /// How far each owner has said that its own log holds its batches.
     logged: BTreeMap<Incarnation, Slot>,
 }
@@ -102,7 +103,8 @@ impl Storage {
             *known = logged.max(*known);
             match batch.filter(|batch| log.number == inbox.number && batch.number >= *known) {
                 Some(_) if inbox.bytes > QUEUE_BYTES => return None,
-                Some(Parcel { number, frame, .. }) => {
+                Some(Parcel { number, frame, is_second }) => {
+                    inbox.is_second = is_second;
                     inbox.bytes += frame.len();
                     inbox.batches.push(SharedBatch { owner, number, frame });
                     (inbox.number, if flaw("early-receipt") { Slot(0) } else { inbox.next_slot })
@@ -190,9 +192,10 @@ async fn fill(
     let (env, scribe) = (&node.env, &node.scribe);
     writer.append(SharedSlot { accounts: Vec::new(), batches: Vec::new() }.to_frame());
     let (mut last_accounts, mut had_batches, mut last_put) = (Vec::new(), false, env.now());
-    let mut budget = Budget::new(&node.options);
+    let mut budget = Budget::for_scribe(&node.options);
     loop {
-        let due = budget.next_put().max(last_put + writer.gap());
+        let is_second = scribe.inbox.lock().is_second;
+        let due = budget.next_shared_put(env.now(), env.wall_ms(), is_second).max(last_put + writer.gap());
         if due > env.now() {
             env.sleep_until(due).await;
         }
