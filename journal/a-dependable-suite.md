@@ -98,3 +98,16 @@ We read those that had refused a submission, and looked for a race in each.
 
 A new test uses the same point to put an object between a deletion's last look and its commit. Until then, 24 delays of up to 46 ms had to hit that by chance.
 These still keep a margin in place of a construction: `an_unawaited_fetch_behind_a_proxy`, whose race is inside workerd, and `a_request_is_not_forwarded_to_a_node_that_has_just_been_cut`, whose race is with a decision of the leader, which can't wait.
+
+The forwarding's test and the new one passed 30 runs of 30 on a busy machine.
+
+## The tests of a change
+
+A table maps folders to modules of tests on clusters. Coverage would be exact, but every such test starts the whole program, and so covers most crates.
+For a change to R2, its 17 tests on clusters took 48 s on four busy cores, with the build done. We did not time the larger rows, such as that of `crates/objects`.
+
+## Not measured
+
+- A whole run. Its steps were rehearsed on five tests, with the profile `timed` at `opt-level = 0` and no Clippy. We expect it to be 2 to 4 minutes longer, for one more build and the wait between the stages.
+- How often each variant is caught, but for the three new scenes. The first catch is one sample. The thinnest left are `hearsay-goes-free` (251), `earlier-put` (178) and `roster-counts-unsaved` (136).
+- How often `a_crowd_that_comes_in_a_second_has_its_nodes_within_two` would miss on other seeds. It wants a width of 80 nodes, and one seed of nine has 75. Its smallest crowd takes 1.95 s of 2.
