@@ -47,6 +47,19 @@ Both now cost a pause where a kind's unfinished calls outgrow the window, which 
 The glue attaches a handler to each call of a process that has used `waitUntil`. So a call that fails there, and that the program never looks at, is no unhandled rejection.
 We first kept the calls until the answer, and watched only those of requests with work left. That would have kept every result of a long loop in memory.
 
+## Measured
+
+Each is one run of a development build, on four cores of a machine with a load average over 100.
+
+| Crowd | Outcome |
+| --- | --- |
+| 200 clients for 25 s, each request leaving three calls of 1 ms over 500 objects | 7,894 got 200, and all 23,682 calls arrived. Nobody was refused, since clients that wait for their answers were only slowed. Before, about half of the calls were lost |
+| 600 requests of 20 calls on one object, more than may wait for it | No call failed |
+| 250 orders of 10 calls, each then waiting for a callback under the same first path segment | No callback was refused, and no call failed |
+| Requests that each hold 1 MB for 25 s | One got 503 before any work was lost, in 20 runs of 20 |
+
+All of these had one node. An outage of the store, and calls that wait for 25 s, have been run only against the rules, in `rules/tests.rs`. What the questions cost has not been measured.
+
 ## What is left
 
 - A first burst gets in before its cost is known: as many requests as the door admits at once. It is lost only if its calls take over 15 s of one process.

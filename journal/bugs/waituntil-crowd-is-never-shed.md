@@ -1,4 +1,4 @@
-# A crowd whose work is in `waitUntil` is never shed (open)
+# A crowd whose work is in `waitUntil` was never shed
 
 **Found by** a model tester of overload.
 
@@ -6,7 +6,10 @@
 
 **Cause.** The door counts a request only until its answer, so nothing bounds the work behind the answers.
 
-**What we tried.** Each form counts a process's calls that wait for an object or a service, and has new requests wait while there are too many. After 4 s they get 503, and have not run.
+**Fix.** The glue counts each request's calls, and only requests of the kind that owes them wait, while those calls queue for a process. [Bounding the work behind answers](../work-behind-answers.md) has the design, and what it still misses.
+In one run of the tester's case on a development build, all 23,682 calls arrived, and no process was killed.
+
+**What we tried before.** Each form counts a process's calls that wait for an object or a service, and has new requests wait while there are too many. After 4 s they get 503, and have not run.
 
 | Form | Outcome |
 | --- | --- |
@@ -14,7 +17,7 @@
 | Wait while more calls are owed than 5 s would serve, and 32 requests are at work after their answers (e9f425b9) | All 24,405 calls of the tester's case arrived. Taken back for the three faults below |
 | The same, for visitors only. A service that is behind holds its callers' visitors. Only a call that is answered tells the pace | All 19,344 calls arrived, and the first two faults were gone. The third stayed, in 15 of 20 runs on a starved machine, so it is not in the tree |
 | The same, and a process is left idle for a moment after 12 requests and 50 ms with no call from it (529fb6b) | 851 to 1,378 calls were owed at once. But 768 calls could go in before their pace was known. At about 30 ms each on one object, 414 and 631 were lost in two runs of three |
-| The same, with 256 such calls in a second (29e7822) | All 26,538 calls of the tester's case arrived, the first two faults' scripts passed, and nine tests passed 20 times of 20. Taken back for [the later faults](#why-the-last-form-was-taken-back) |
+| The same, with 256 such calls in a second (29e7822) | All 26,538 calls of the tester's case arrived, the first two faults' scripts passed, and nine tests passed 20 times of 20. Taken back for [the later faults](#why-the-fifth-form-was-taken-back) |
 
 Model testers found the first two faults, and CI the third.
 
@@ -29,10 +32,9 @@ We infer that workerd writes its calls only when its event loop has nothing else
 
 Our wrong guesses were that the first judgement came too late, that the node's tasks were behind its reading, and that it heard late of the process's first `waitUntil`. Bounding the calls of the last 3 s, with no judgement, cured nothing.
 
-**Tests.** `a_crowd_whose_work_follows_its_answers_is_kept_at_the_door`, `every_call_behind_a_crowds_answers_is_made` and `a_crowd_whose_work_only_waits_is_kept_at_the_door` are expected failures.
-`one_request_that_leaves_thousands_of_calls_keeps_nobody_out` guards against the first form's fault.
+**Tests.** They are in `objects::overload::afterwork`. Three were expected failures. The others guard against the faults of the forms above.
 
-## Why the last form was taken back
+## Why the fifth form was taken back
 
 A model tester tried the fourth form. We did not run its scripts on the fifth, which differs only in the bound on new calls, and so keeps each cause. The causes are from reading the code.
 
@@ -55,7 +57,7 @@ A first burst of slow calls was lost too, since it went in before their cost was
 
 The idle moment cost a saturated function 17% of its rate, if its `waitUntil` work made no calls. That is from one run of a development build on a busy machine.
 
-**What we conclude.** The door can't tell a request that adds work from one that confirmed work is waiting for. So refusing a whole function's visitors trades one loss for another.
+**What we concluded.** The door can't tell a request that adds work from one that confirmed work is waiting for. So refusing a whole function's visitors trades one loss for another.
 A further attempt would have to know which requests leave calls on the object that is behind. The glue could count those as they are made, which would need no idle moment either.
 
 Commits 529fb6b and 29e7822 are only in the history.
