@@ -57,6 +57,64 @@ This was worked out before the code was written.
 The writer's safety is now in two files with no clock and no store: `prefix.rs` says which slots are saved, and `sight.rs` what a listing proves. Hedging is in `resolve.rs`, and timing in `pace.rs` and `lookout.rs`.
 `resolve.rs` still holds one rule of safety, that a slot which was sent twice is no landmark.
 
+## The first form
+
+The commits "Pace a scribe as an owner is paced, and not by a tick" and "Prove a log's puts by shared listings, at every distance", with a variable for each step.
+It ran beside 6313473 on an idle machine of 32 AMD EPYC cores, two clusters at a time on 12 cores each: twelve nodes, 96 shops, 20 s after 12 s of warm-up.
+**Each cell is one run.** No answer was wrong, and no request gave up. Puts, listings and gets are a second, and a save is its mean in ms.
+
+| Standard's delays (put 26/100 ms, get 15/60), 1,200 requests a second | Write p50/p99 | Save | Puts | Listings | Gets that check |
+| --- | --- | --- | --- | --- | --- |
+| 6313473 | 77/114 | 66 | 162 | 70 | 281 |
+| Shared listings, with the tick | 45/87 | 39 | 229 | 229 | 105 |
+| And no tick (the host took a core, as in the first row) | 50/92 | 40 | 245 | 231 | 103 |
+| Four listings in flight, not two | 45/84 | 40 | 254 | 279 | 113 |
+| And eight puts, not four | 46/88 | 41 | 370 | 354 | 133 |
+| One put in 3 may waste a listing, not one in 8 | 46/85 | 39 | 253 | 260 | 112 |
+| One in 32 | 48/93 | 41 | 239 | 183 | 103 |
+| Three nodes, so no scribes: 6313473 | 75/156 | 66 | 168 | 64 | 287 |
+| The same, first form | 48/124 | 43 | 198 | 211 | 70 |
+
+So the listings are the whole gain there, and no setting of them matters much.
+
+| MinIO on 3 cores | Write p50/p99 | Save | Puts | Listings | Gets that check | MinIO's cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Erasure-coded, 900 a second: 6313473 | 51/1,999; 63/1,556 | 97; 181 | 222; 188 | 15; 41 | 505; 435 | 1.9; 2.2 |
+| First form | 52/1,950; 57/696 | 159; 99 | 231; 205 | 203; 194 | 168; 154 | 2.1; 2.3 |
+| With the tick | 26/754 | 67 | 197 | 204 | 120 | 2.0 |
+| No tick, and no listings at all | 34/348 | 57 | 253 | 0 | 586 | 2.1 |
+| No listing ahead of a put's answer | 54/377 | 70 | 203 | 129 | 98 | 2.2 |
+| No fewer puts when they slow each other | 82/573 | 131 | 184 | 147 | 140 | 2.3 |
+| In memory, 1,200 a second: 6313473 (the host took 1.9 cores) | 28/328 | 15 | 218 | 0 | 488 | 1.1 |
+| First form (1.6) | 28/209 | 18 | 413 | 447 | 110 | 1.7 |
+| With the tick (0.5) | 16/803 | 10 | 216 | 337 | 74 | 1.0 |
+| No tick, and no listings (0.5) | 15/647 | 16 | 428 | 0 | 920 | 1.4 |
+
+Three things came of that.
+
+**We had guessed that listings caused the collapse on erasure, and they are not the main cause.** It came with no listings too, and with a third of MinIO's cores idle. So we timed a put and a listing, in turn,
+while two logs each deleted 400 slots, as a pair of scribes does every 4 s. That was twice each, on a busy machine:
+
+| Deletes | Put p50/p90, ms | Listing p50/p90/longest | They took |
+| --- | --- | --- | --- |
+| None | 5.5/14; 5.1/11 | 3.5/4.5/11; 4.7/8.3/12 | |
+| In one request | 13/28; 16/26 | 11/37/98; 13/17/216 | 0.7 s; 0.8 s |
+| 16 at a time | 10/18; 12/20 | 6.0/12/42; 8.9/18/35 | 0.9 s; 1.0 s |
+| And a rest after each | 5.9/13; 6.4/14 | 4.3/10/21; 5.5/9.5/31 | 2.8 s; 2.6 s |
+
+A busy log's trim is now spread over 3 s at most. The steps go by the clock, and not by how long a delete takes, or a slow store's log would grow faster than it is trimmed.
+
+**A scribe with no tick doubles its puts, for no gain that we could see.** The tick costs a batch 2.5 ms if the two scribes' clocks agree. Without it MinIO needed half as much CPU again.
+A dead owner's sealer also had twice the slots to read, and the test of an owner that dies with its scribes missed its 6 s, at 6.8 s, though on an overloaded machine.
+So a pair now has one node's budget. Each puts at once until that is spent, and then on the old beat. A busy pair therefore still waits as it did, unless `--puts-per-second` is raised.
+We think that the 5.6 ms on 100 machines was partly the gap between puts, which is a quarter of a save and so shrinks with it. That was not measured.
+
+**A near store got 1.4 listings a put.** A put that was answered while its listing was in flight sent another at once. It now waits for that one, for twice its usual time.
+The simulation showed the same: a fleet at rest asked the store 55 times a second, where 50 are allowed and 6313473 asks 48. Half of the excess was the reading of objections beside each listing, which is why only near stores have that.
+With one wasted listing in 16 puts it is 49.
+
 ## Reads
 
 A read waits for what its process has [heard of](one-put.md). A process has one isolate, so that is just what the read can have heard of, and we changed nothing.
+With that wait taken out, which is unsafe, reads on Standard's delays took 3.4/58 ms, against 3.6 to 4.3 and 60 to 65. Most of the shop's reads are of a seat map, and wait for its own commits anyway.
+They gain from the shorter save instead: p99 fell from 92 ms to 67.
