@@ -7,6 +7,8 @@ The same happens if the payment waits at a reserved object, or behind an earlier
 
 **Cause.** Nothing tells that call from a new order, and new orders would keep the work from ever ending.
 
+In a deploy, an object now [serves on while it has work](../leaving-one-by-one.md). What follows still holds for a move, and for a deploy's last 8 s.
+
 ## The attempt
 
 Commit 02152038 has a *sieve*, which we took back.
