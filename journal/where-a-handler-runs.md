@@ -70,6 +70,57 @@ The aim was to drop it wherever a silent node would then fail no more requests. 
 
 So the typical forwarded request still pays one round trip. For that, the offer now carries the node's delay and its word of a crowd, and is raced against other nodes.
 
+## Figures
+
+These are of "Choose a handler's node by delay, and keep overflow to three nodes", with a switch added for each step, on the same idle machine. That build has the signal of delay, but
+neither the door nor the leader goes by it, and objects don't leave slow nodes. The clients don't ask `/ready`, so withdrawing gained nothing here. **Each row is one run,** and no answer was wrong.
+
+### Two slow nodes of twelve
+
+Nodes had 2 cores, and ran 600 shops at 2,400 requests a second. After 32 s a real-time thread took 70% of two nodes' cores. The slow spell is timed for 18 s, from its fourth second.
+
+| Build | Calm: write p50; p99, ms | Slow: write p50; p99 | Writes over 100 ms | Gave up | Starts in the spell |
+| --- | --- | --- | --- | --- | --- |
+| 6313473 | 14; 28 | 19; over 15,000 | 30.2% | 674 | 131 |
+| New, with no racing and no lag | 15; 27 | 16; 352 | 11.5% | 0 | 2 |
+| That, with no offers at all | 13; 23 | 14; 283 | 10.0% | 0 | 2 |
+| Racing alone | 15; 26 | 17; 16,515 | 29.6% | 262 | 22 |
+| Racing, and homes that lag | 13; 23 | 17; 108 | 1.4% | 0 | 105 |
+| **All: entries that lag too** | 13; 25 | **14; 56** | **Under 0.05%** | 0 | 108 |
+
+- **Don't read the first and fourth rows as the builds' doing.** In both a slow node was swamped, and the leader moved shards. Each run places tenants anew, and we suppose that those two had a hot shop on a slow node.
+  No run with lag switched on was swamped, which may be its merit or luck. The fair comparison is with the second row.
+- So with handlers moved and objects left, almost none of the slow writes remained at this load. At 100 machines the owner was the slow one in 48% of them, and that is not measured again.
+- Racing alone shows no gain. It diverted 857 requests, but in a run that was swamped. Few functions have a second warm process until a lag has started one.
+- The offer costs 1 to 2 ms of the typical write on loopback, which is within the spread of the calm column.
+- A slow node's delay was 34 to 57 ms, and the median 2. Only two nodes turned unready, once each. A spell cost about one start for each of the slow nodes' 100 functions.
+
+### The collapse
+
+The run on 24 nodes, with a peak of 7,500 a second.
+
+| | 6313473, traced above | 6313473 | New |
+| --- | --- | --- | --- |
+| Processes a node: before the peak, after it, at the end | 152; 200; 235 | 151; 199; 233 | 172; 185; 188 |
+| Starts in the peak and after it | 2,011 | 1,943 | 387 |
+| Starts refused, in the whole run | 2,128 | 2,247 | 43 |
+| Answers a second in the peak | 3,189 to 4,344 | 3,471 to 4,871 | 3,108 to 4,715 |
+| Gave up: in the peak; from 5 s after it | 41,595; 522 | 39,676; 160 | 37,622; 493 |
+| Write p50; p99 before any node was slow, ms | 16; 54 | 15; 44 | **25; 113** |
+| The same with four slow nodes | 18; 532 | 16; 201 | 26; 131 |
+| Seconds for which the machine's own host kept its cores waiting | 35 | 5 | 42 |
+
+**Overflow no longer starts processes, but the region served no more, and was no sooner well.** We had expected the starts to be most of the loss, and in this rig they are not. The worst node's delay
+reached 8 s in the peak and 15 s at the end, so a node lets in far more than it can do. That is the door's to mend. The load tool also failed 1.4 million attempts by itself, as described above, so these rates understate both builds.
+
+The new build was also slower before any node was slow. It had made 140 starts as favours while the cold region warmed up, when nodes lag from their own starts, and had 11 more processes a node. Its host was
+busy too. We don't know which of these it was. If it is the favours, a node should not count as lagging while it is starting processes.
+
+### Not measured
+
+How soon a crowd spreads, and how soon a lagging node's work has left it. By the rules both take under 200 ms where processes are warm. Otherwise a crowd waits for one start, and a lag for 0.5 s and one start.
+A roll beside 6313473 with forwarded requests was reasoned about, and not run. Nothing here has run on more than one machine.
+
 ## How it could break a promise
 
 | Promise | Risk | What holds it |
