@@ -98,7 +98,7 @@ In a collapse on 100 machines, moves logged unfinished work for 276 of the ticke
 | 1,200 | 10 | 42 |
 | 1,200 | 30 | 293 |
 
-So it takes a starved node. But 304 of the 335 were on the *other* nodes, in splits that the slowness set off, with background work and no call. They came in bursts, most about 2.2 s into a hold, and the clients give an attempt 2 s.
+So it takes a starved node. But 304 of the 335 were on the *other* nodes, in splits that the slowness set off, with background work and no call. They came in bursts, most of them 2.1 to 2.5 s into a hold, and the clients give an attempt 2 s.
 We infer that these are carts whose buyer has left while their call to a seat map on the starved node is unanswered. With its caller gone, that call is background work, and gets 0.4 s. The line is true, and the shop's idempotency keys repair the cut.
 Sixteen came at the hold's 8 s, on the starved node, and four of those still had calls. An object whose look is unanswered by then is taken to have work. Nothing was changed for this.
 
