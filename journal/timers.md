@@ -38,6 +38,25 @@ The throwaway also split "queued" from "running" inside workerd. That needs a cl
 A plain sample of 1% has one trace of the slowest 1% in 10,000 requests, and its cost grows with the load. Here each second gives one trace for each doubling of latency, with a weight.
 The typical request is then known from few traces, but it varies little. A tenant whose requests are slow by design, as long polls are, fills the slow strata: the console's "slowest 1%" is then that tenant's.
 
+## The cost: nearer 3% than 2%
+
+The aim was missed. One release build had the timers. In another, each stamp, the sample, the tenants' histogram and the glue's ray were taken out. They ran at the same time on the two halves of a 32-core machine,
+and swapped halves after each pair. Each had three nodes of 4 cores and 300 shops, at 3,300 requests a second. Cells are a node's cores, computing and in interrupts, over 25 s.
+
+| Pair | With | Without | More for each request | The host took, in cores a node |
+| --- | --- | --- | --- | --- |
+| 1 | 3.14 | 3.05 | 2.7% | 0.06, and both sides had write p99 over 1 s |
+| 2 | 3.16 | 3.09 | 1.9% | 0.33, and likewise |
+| 3 | 2.76 | 2.65 | 3.9% | 0 |
+| 4 | 2.80 | 2.72 | 2.2% | 0 |
+
+That is about 65 µs a request. The typical write took 21.8 against 21.0 ms in the third pair, and 21.5 against 20.0 in the fourth. The figure with timers includes the tool's fetching of the traces.
+
+We had reckoned on under 15 µs: 25 readings of the clock, a few allocations, and the questions. **The rest was not found.** Our guess is the glue, which reads a header and tests it for each call, in a process that is cold.
+Take out that part alone first. The regular expression can go in any case, if the address marks where the ray ends. The rig is the commit "Measure the timers' cost against a build without them".
+
+A cluster of old and new nodes, with an old coordinator, was run once with a restart and a pause. Every answer was right, and some time showed as unseen, as the old nodes' should.
+
 ## How this could break a promise
 
 | Promise | Risk | Why it holds |

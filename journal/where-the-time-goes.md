@@ -123,3 +123,73 @@ The builds took turns on an idle machine of 32 cores, with `cargo xtask bench cl
 | At 3,300 requests/s: write p99, ms | 55; 37; 47 | 33; 26; 23 |
 | CPU µs a request | 2,406; 2,177; 2,232 | 2,321; 2,228; 2,036 |
 | Longest stall when a node dies, s | 7.0; 5.9; 5.1 | 5.2; 8.0; 6.1 |
+
+## 2. The first tables from the product's own timers, on one machine
+
+This is not the full size, which is still to be run. It is a release build of 0.6.0-dev with this round's routing, door and shorter saves, on an idle machine of 32 cores. MinIO held its data in memory, and the
+network was loopback. So there is no slow machine here, and hardly a round trip. **Each figure is one run,** and the checker found no wrong answer. The rows are `leasehold-check table`'s, joined.
+
+    testing/check/rehearse A 0-3 4-7 8-11 12-15 16-19 -- --tenants 18 --functions 300 --seconds 105 \
+        --load "--rate 3300 --ramp 30 --audit-seconds 10" --fault 90:kill:THE_THIRD_NODE
+
+B had 36 nodes in three regions, so that they used scribes. Three nodes shared each pair of cores. It had 216 tenants, 432 shops and 4,000 requests a second, and lost a node at second 45.
+
+| | Seconds | Saved writes/s | Write p50, ms | Write p99, ms | Gave up |
+| --- | --- | --- | --- | --- | --- |
+| A: three nodes of 4 cores | 30 to 90 | 537 | 13.4 | 36 | 0 |
+| After it lost one | 90 to 105 | 531 | 49 | 7,275 | 0 |
+| B: 36 nodes | 20 to 45 | 654 | 16.9 | 55 | 0 |
+| After it lost one | 45 to 60 | 645 | 18.2 | 512 | 0 |
+
+### A write
+
+Cells are means in ms, from 654 traces of A and 2,061 of B's seconds 25 to 45. The limit's put is the one that one in ten beat, so it still has that put's checks and its wait for earlier slots.
+
+| Phase | A: typical | Slowest 1% | Limit | B: typical | Slowest 1% | Limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| Client to entry, and retries | 0.8 | 1.2 | 0.1 | 0.7 | 2.3 | 0.1 |
+| Routing and answering | 0.0 | 0.1 | | 0.1 | 0.1 | |
+| Finding a node for the handler | 0.3 | 0.7 | | 0.3 | 0.4 | |
+| To the handler's node and back | 0.3 | 0.6 | | 0.3 | 0.3 | |
+| Handler: queued and running | 3.1 | 5.4 | 1.0 | 2.5 | 5.5 | 1.0 |
+| Relaying calls | 0.1 | 0.1 | | | | |
+| To the owner and back | 0.5 | 0.7 | 0.1 | 0.3 | 1.1 | 0.1 |
+| Opening the object | 0.2 | 1.3 | | 0.1 | 2.3 | |
+| Waiting for the object's turn | 0.0 | 1.0 | | 0.0 | 0.5 | |
+| Objects: queued and running | 4.6 | 12.4 | 1.0 | 4.7 | 25.9 | 1.0 |
+| Gate: until the batch is sent | 0.4 | 0.7 | | 0.1 | 0.1 | |
+| Gate: to the scribe and back | | | | 0.8 | 1.5 | |
+| Gate: the put, with its checks | 3.0 | 22.7 | 2.0 | 6.9 | 31.1 | 3.8 |
+| Gate: other waits | 0.1 | 0.3 | | 0.1 | 0.1 | |
+| On a node that didn't tell | 0.1 | 0.0 | | | | |
+| **In all, at the client** | **13.4** | **47.3** | **4.2** | **16.8** | **71.2** | **6.0** |
+
+A typical write takes about three times the limit. In A, 5.7 of the 9.2 ms over it are in workerd, queued or running, and work waited about 3 ms for a core.
+
+| In cores | A's node, of 4: mean | Median | Most | B's pairs, of 2: mean | Median | 90% | Most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Computing | 2.54 | 2.49 | 2.68 | 1.19 | 1.15 | 1.43 | 1.45 |
+| Sending and receiving, in interrupts | 0.06 | 0.06 | 0.06 | 0.05 | 0.04 | 0.07 | 0.07 |
+| Taken by the host; waiting for the disk | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Idle | 1.38 | 1.43 | 1.48 | 0.74 | 0.78 | 0.89 | 0.95 |
+| Work's wait for a core, in ms | 3.10 | 3.05 | 3.22 | 3.03 | 2.88 | 3.52 | 4.72 |
+
+That is 2,370 µs of the nodes' cores for each of A's requests, with all that the kernel did on them.
+
+### Why the last were last
+
+They waited for the store. A slow put is nearly half of the slowest 1%'s time in both runs, though the stores' four cores had 2.4 and 1.5 idle. In B one scribe had 38% of that time. Most of the rest was in objects' processes,
+on nodes that were about 75% busy.
+
+### A failover
+
+| Step, in seconds from the kill | A: machines | Half done | Last | B: machines | Half done | 90% | Last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Expired | 1 | | 3.02 | 1 | | | 3.17 |
+| Sealed | 1 | | 3.27 | 1 | | | 3.74 |
+| Adopted | 2 | 3.30 | 3.31 | 6 | 3.82 | 3.82 | 3.82 |
+| First call answered | 2 | 3.47 | 3.50 | 6 | 3.88 | 3.93 | 3.93 |
+| The longest stall that a client saw | | | **10.85** | | | | 3.98 |
+
+In A the heirs served after 3.5 s, but two nodes can barely carry that load. They were 92% busy over the next 15 s, work waited 20 to 29 ms for a core, and the door shed 7,909 attempts.
+So the slowest writes took 8.3 s, of which 6.3 were earlier attempts and back-off. In B, sealing took 0.57 s, against 0.25 without scribes.
