@@ -11,6 +11,7 @@ A model's review of the design traced both to the comparison of epochs, and prop
 - A term that assigns a shard first adds its number and its claim's random id to the map's *descent*. Each holding has the term that assigned it.
 - A node saves the descent in its bucket beside its first note of assignment in that term, and at the end of that note.
 - A trace that is ahead of a holding is followed only if its owner's descent has the holding's term. Otherwise it is passed over.
+- A leader that follows a trace first adds its owner's descent to the map's. The first form [left that out](bugs/second-copy-passes-over-the-first.md).
 
 A copy that has served a shard has assigned it in a term that the other line never saw. One that has only been led has not, and still follows.
 

@@ -53,6 +53,15 @@ impl Leader {
         }
     }
 
+    /// Comes before traces are followed. This line then carries on their owners' data, so a later copy of those owners'
+    /// line must follow this one's files in turn.
+    pub(super) fn descend_from<'a>(&mut self, owners: impl Iterator<Item = &'a Descent>) {
+        let joined = owners.fold(self.state.map.descent.clone(), Descent::joined_by);
+        if joined != self.state.map.descent {
+            self.record(Change::Descend(joined));
+        }
+    }
+
     /// The change for an assignment that a trace shows.
     pub(super) fn reinstatement(&self, span: Span, owner: Incarnation, epoch: Epoch) -> Change {
         let change = if self.state.map.format() >= Format::V0_6 { Change::Reinstate } else { Change::Assign };

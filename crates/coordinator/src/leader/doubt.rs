@@ -21,7 +21,7 @@ use leasehold_control::{
     timing::SUSPICION,
 };
 use leasehold_model::{Address, Incarnation, ShardId, Tick};
-use leasehold_storage::{Stage, Trace, Traces};
+use leasehold_storage::{Descents, Stage, Trace, Traces};
 
 use super::{Effect, Leader};
 
@@ -45,6 +45,8 @@ pub(super) struct Doubt {
     /// Shards are being served by this state, or may be from now on.
     has_gone_on: bool,
     ahead: Traces,
+    /// Those of the owners in the surveys so far.
+    descents: Descents,
     /// Some bucket shows that there was a later map. Shards may have gone to one that is yet to be read.
     is_outdated: bool,
     /// Expired nodes whose settling waits.
@@ -68,7 +70,7 @@ impl Leader {
     pub fn doubting(mut self) -> Self {
         let map = &self.state.map;
         let has_owners = map.live_nodes().any(|node| map.runs_of(node.incarnation).next().is_some());
-        let (surveys, heard, ahead, unsettled) = Default::default();
+        let (surveys, heard, ahead, descents, unsettled) = Default::default();
         self.doubt = Some(Doubt {
             known: map.clone(),
             surveys_from: if has_owners { self.started + SUSPICION } else { self.started },
@@ -78,6 +80,7 @@ impl Leader {
             has_gone_on: false,
             is_outdated: false,
             ahead,
+            descents,
             unsettled,
             passed_over: None,
         });
@@ -178,6 +181,7 @@ impl Leader {
         };
         doubt.is_outdated |= survey.swept_by > doubt.known.version;
         doubt.surveys.insert(bucket, Reading::Done);
+        doubt.descents.extend(survey.descents.clone());
         let (mut late, mut unreported) = (BTreeSet::new(), Vec::new());
         for (shard, trace) in traces.filter(|(_, trace)| !doubt.heard.contains(&trace.owner())) {
             let (known, present) = (doubt.known.tenure(shard), map.tenure(shard));
@@ -244,6 +248,10 @@ impl Leader {
             "the control bucket is older than the nodes' files; following those to the shards that have moved"
         );
         let runs = Span::gather_by(ahead.0);
+        let owners = BTreeSet::from_iter(runs.iter().map(|(_, trace)| trace.owner()));
+        let descent_of = |owner| self.doubt.as_ref()?.descents.get(owner).cloned();
+        let descents = Vec::from_iter(owners.iter().filter_map(descent_of));
+        self.descend_from(descents.iter());
         for (span, trace) in &runs {
             let (group, owner) = (span.group(), trace.owner());
             if !self.state.map.homes.contains_key(&group) {

@@ -69,6 +69,14 @@ impl Fork {
         node.incarnation().unwrap().1.serving_epoch(SHARD).expect("it is served").0
     }
 
+    /// The same, by a node whose files every copy of the control bucket can find.
+    async fn serve_far(&mut self) -> u64 {
+        self.restart(true).await;
+        let node = self.add_node("far", true).await;
+        sleep(Duration::from_secs(10)).await;
+        node.incarnation().unwrap().1.serving_epoch(SHARD).expect("it is served").0
+    }
+
     async fn upgrade(&mut self) -> u64 {
         self.reads = Format::NEWEST;
         let epoch = self.serve(false).await;
@@ -159,6 +167,43 @@ async fn a_second_upgrade_follows_no_file_of_the_first() {
     let epoch = fork.serve(false).await;
     fork.reads = Format::NEWEST;
     fork.assert_goes_on_from(epoch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_copy_follows_the_files_of_an_earlier_one_that_followed_its_own() {
+    for loses_its_first_leader in [false, true] {
+        let mut fork = Fork::new(Format::NEWEST).await;
+        fork.move_far().await;
+        let earlier = fork.copy().await;
+        fork.serve_far().await;
+        let later = std::mem::replace(&mut fork.control, earlier);
+        if loses_its_first_leader {
+            fork.restart(true).await;
+            sleep(Duration::from_secs(10)).await;
+        }
+        let epoch = fork.serve_far().await;
+        let earlier = std::mem::replace(&mut fork.control, later);
+        assert_eq!(fork.serve_far().await, epoch + 1, "the earlier copy's writes were undone");
+        fork.control = earlier;
+        assert_eq!(fork.serve_far().await, epoch + 2, "the later copy's writes were undone");
+    }
+}
+
+/// A map in format 4 has nowhere to say whose files it has followed.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the earlier copy's writes were undone"]
+async fn expected_failure_a_later_copy_follows_the_files_of_one_from_before_the_upgrade() {
+    let mut fork = Fork::new(Format::V0_5).await;
+    fork.move_far().await;
+    let earlier = fork.copy().await;
+    fork.reads = Format::NEWEST;
+    fork.serve_far().await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(fork.cluster.node("far").format(), Format::NEWEST);
+    let later = std::mem::replace(&mut fork.control, earlier);
+    let epoch = fork.serve_far().await;
+    fork.control = later;
+    assert_eq!(fork.serve_far().await, epoch + 1, "the earlier copy's writes were undone");
 }
 
 /// Neither line has recorded its descent.

@@ -26,7 +26,7 @@ wire_struct!(TermId { 0, 1 });
 pub struct Descent {
     /// It says nothing of the terms below this number.
     since: u64,
-    /// Oldest first.
+    /// The last is the line's own latest. The others are in order.
     terms: Arc<Vec<TermId>>,
 }
 
@@ -55,11 +55,21 @@ impl Descent {
 
     pub fn followed_by(mut self, term: TermId) -> Self {
         let terms = Arc::make_mut(&mut self.terms);
+        terms.retain(|earlier| *earlier != term);
+        terms.sort();
+        terms.dedup();
+        let forgotten = terms.drain(..(terms.len() + 1).saturating_sub(Self::MOST_TERMS));
+        self.since = forgotten.map(|term| term.0 + 1).fold(self.since, u64::max);
         terms.push(term);
-        if terms.len() > Self::MOST_TERMS {
-            self.since = terms.remove(0).0 + 1;
-        }
         self
+    }
+
+    /// This line, once it has taken over what another has left. A damaged descent has no terms, and adds nothing.
+    pub fn joined_by(mut self, other: &Self) -> Self {
+        let Some(last) = self.last().filter(|_| !other.is_empty()) else { return self };
+        self.since = self.since.max(other.since);
+        Arc::make_mut(&mut self.terms).extend(other.terms.iter());
+        self.followed_by(last)
     }
 
     /// Whether this line is known not to have come through a term.
@@ -71,6 +81,20 @@ impl Descent {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_line_that_is_joined_keeps_its_last_term_and_excludes_none_of_the_others() {
+        let line =
+            |id, terms| (1..=terms).fold(Descent::default(), |it, term| it.followed_by(TermId(term, id)));
+        for terms in [2, 5, 300] {
+            let joined = line(0, 3).joined_by(&line(1, terms)).joined_by(&Descent::since(u64::MAX));
+            assert_eq!(joined.last(), Some(TermId(3, 0)));
+            assert!((1..=3).all(|term| !joined.excludes(TermId(term, 0))));
+            assert!((1..=terms).all(|term| !joined.excludes(TermId(term, 1))));
+            assert!(joined.excludes(TermId(terms, 2)) && joined.terms.len() <= Descent::MOST_TERMS);
+            assert_eq!(joined.clone().joined_by(&line(1, terms)), joined);
+        }
+    }
 
     #[test]
     fn a_term_that_is_forgotten_is_not_excluded() {
