@@ -11,12 +11,17 @@
 
 **What it costs.** The arguments must be copied before the program changes them, and the RPC's promise must be wrapped. A function that marks nothing and calls only its own classes does neither. We have not timed the others.
 
-**How it could break "at most once".** A retry needs the object's own yes, from the code that runs after the failure. A second deploy that removes the mark between that answer and the retry would let the new method run once after the old, marked one.
+**How it could break "at most once".** A retry needs the object's own yes, from the code that runs after the failure. At first that was all, and a second deploy that removed the mark between the answer and the retry would have let the unmarked method run.
+So the retry now carries the condition too: an RPC goes through a method of the glue's, and a `fetch` has a header, which the object takes off. Both look at the mark in the turn that runs the method.
+An owner of 0.5 ignores that header. It would have to get the object, and the mark be removed, both between the answer and the retry.
+
+**A caller's own timeout.** A model tester of deploys found that `AbortSignal.timeout(300)` ended a `fetch` on another function's busy object only after 6 s. workerd's `TimeoutError` is `.retryable`, so the glue asked about the mark. The signal now ends the call at any point.
 The gate, the fence and the order of first attempts are untouched: a retry is an ordinary call.
 
 **Beyond Cloudflare's page.** It retries no error that comes after the request has reached the object. Moves are far more common here, and a marked method is safe to repeat, so a reset by a move or a deploy is retried too.
 
-**Left.** The question is an RPC, so a class that doesn't extend `DurableObject` can't answer. A retry that is given up at its deadline is not cancelled.
+**Left.** An unmarked call on another function's class, when its node dies, fails only once the heir has answered the question. In 0.5 it failed at once. Asking ahead would cure that, but would log an exception in each class that can't answer.
+The question is an RPC, so a class that doesn't extend `DurableObject` can't answer. A retry that is given up at its deadline is not cancelled.
 Telling whether a `Request`'s body is in memory takes the length from a stream that the program made, so only a function that has marks does that.
 
 **Tests.** `only_a_marked_call_is_sent_again_when_its_node_dies`, `only_a_marked_call_of_another_function_is_sent_again_when_a_deploy_cuts_it`.

@@ -1,6 +1,7 @@
 // Sends a call again if it was cut and its method is marked with `retryable()`. marks.js is the object's end.
 //
 // Only the object's own code can say what is marked, so it is asked before each retry. No answer means no retry.
+// A deploy may come between that answer and the retry, so the retry says what it is, and the object looks again.
 // A service-worker script gets this on its first line, so comments here have lines to themselves.
 
 import { isInMemory, mayBeIterated, optionsBeside } from "leasehold:bodies";
@@ -8,6 +9,12 @@ import { apply, getPrototypeOf } from "leasehold:primordials";
 
 /** An object's method that takes another's name, and gives back its own if that one is marked. */
 export const MARK_QUESTION = "__leasehold_is_retryable";
+/** An object's method that takes another's name and arguments, and calls that one only if it is marked. */
+export const RETRY_METHOD = "__leasehold_retry";
+/** The same for a `fetch`. It holds the object's id. */
+export const RETRY_HEADER = "leasehold-retry";
+/** The message with which either refuses. */
+export const NOT_MARKED = "This call was not repeated, since its method is no longer marked with retryable().";
 /** Cloudflare's. */
 const USUAL_RETRIES = { maxRetries: 4, timeoutMs: 10_000 };
 const FIRST_PAUSE_MS = 100;
@@ -45,11 +52,12 @@ const isPassing = (error) => error?.retryable === true && !error.overloaded && !
  * @param {Retries} retries
  * @param {() => PromiseLike<unknown> | undefined} ask Puts `MARK_QUESTION`, unless the call may no longer be repeated.
  * @param {() => PromiseLike<unknown>} resend
+ * @param {AbortSignal | null} [signal] The program's own. The error of its timeout is `retryable` too.
  */
-function retrying(first, { maxRetries, timeoutMs }, ask, resend) {
+function retrying(first, { maxRetries, timeoutMs }, ask, resend, signal) {
   const deadline = readClock() + timeoutMs;
   return first.then((value) => value, async (error) => {
-    if (!isPassing(error) || readClock() >= deadline) throw error;
+    if (!isPassing(error) || signal?.aborted || readClock() >= deadline) throw error;
     /** @type {any[]} */
     const timers = [];
     const pause = (/** @type {number} */ ms) => new Promise((resolve) => timers.push(startRetryTimer(resolve, ms)));
@@ -63,15 +71,19 @@ function retrying(first, { maxRetries, timeoutMs }, ask, resend) {
         try {
           return await resend();
         } catch (failure) {
+          if (/** @type {any} */ (failure)?.message === NOT_MARKED) break;
           if (!isPassing(failure)) throw failure;
         }
       }
       throw error;
     };
+    let abort = () => {};
+    const aborted = new Promise((_, reject) => signal?.addEventListener("abort", (abort = () => reject(signal.reason))));
     try {
-      return await Promise.race([again(), pause(deadline - readClock()).then(() => Promise.reject(error))]);
+      return await Promise.race([again(), aborted, pause(deadline - readClock()).then(() => Promise.reject(error))]);
     } finally {
       isOver = true;
+      signal?.removeEventListener("abort", abort);
       timers.forEach((timer) => stopRetryTimer(timer));
     }
   });
@@ -83,8 +95,9 @@ function retrying(first, { maxRetries, timeoutMs }, ask, resend) {
  * @param {Retries} retries
  * @param {() => PromiseLike<unknown>} ask
  * @param {(args: unknown[]) => any} call
+ * @param {(args: unknown[]) => any} callIfMarked
  */
-export function callWithRetries(args, retries, ask, call) {
+export function callWithRetries(args, retries, ask, call, callIfMarked) {
   /** @type {unknown[]} */
   let spare;
   try {
@@ -94,7 +107,7 @@ export function callWithRetries(args, retries, ask, call) {
     return call(args);
   }
   let [attempt, isLeftAlone] = [call(args), true];
-  const outcome = /** @type {any} */ (retrying(attempt, retries, () => (isLeftAlone ? ask() : undefined), () => (attempt = call(spare))));
+  const outcome = /** @type {any} */ (retrying(attempt, retries, () => (isLeftAlone ? ask() : undefined), () => (attempt = callIfMarked(spare))));
   return new Proxy(attempt, {
     apply: (_, __, next) => ((isLeftAlone = false), outcome.catch(() => {}), apply(attempt, undefined, next)),
     get(_, key) {
@@ -129,8 +142,9 @@ function spareRequest([input, init]) {
  * @param {Retries} retries
  * @param {() => PromiseLike<unknown>} ask
  * @param {(args: unknown[]) => Promise<Response>} send
+ * @param {string} hex The object's id.
  */
-export function fetchWithRetries(args, retries, ask, send) {
+export function fetchWithRetries(args, retries, ask, send, hex) {
   /** @type {Request | undefined} */
   let spare;
   try {
@@ -139,5 +153,11 @@ export function fetchWithRetries(args, retries, ask, send) {
     // A native `fetch` has its own words for what is wrong.
   }
   const [kept, options] = [spare, optionsBeside(args[1])];
-  return kept ? retrying(send(args), retries, ask, () => send([kept.clone(), options])) : send(args);
+  if (!kept) return send(args);
+  const resend = () => {
+    const request = new SpareRequest(kept.clone());
+    request.headers.set(RETRY_HEADER, hex);
+    return send([request, options]);
+  };
+  return retrying(send(args), retries, ask, resend, args[1]?.signal ?? (args[0] instanceof SpareRequest ? args[0].signal : null));
 }

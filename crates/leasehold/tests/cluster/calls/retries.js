@@ -26,6 +26,7 @@ class Base extends DurableObject {
   }
 
   async fetch(request) {
+    if (request.headers.has("leasehold-retry")) throw new Error("The glue's header shows");
     return Response.json(await this.set(request.headers.get("name"), await request.text()));
   }
 
@@ -47,6 +48,24 @@ class Base extends DurableObject {
 }
 
 export class Cart extends Base {
+  reads = 0;
+
+  // These two are marked when they are asked about, and not when the retry comes, as if a deploy had come between.
+  get unmarkedSince() {
+    const isQuestion = this.ctx.storage.kv.get("unmarkedSince") && !this.wasAsked;
+    this.wasAsked ||= isQuestion;
+    return isQuestion ? this.set : this.add;
+  }
+
+  get fetch() {
+    const { fetch } = Base.prototype;
+    return this.ctx.id.name === "two" && !this.reads++ ? (request) => fetch.call(this, request) : fetch;
+  }
+
+  block() {
+    return this.ctx.blockConcurrencyWhile(() => scheduler.wait(25_000));
+  }
+
   overridden(name) {
     return this.add(name);
   }
@@ -70,6 +89,8 @@ const calls = {
   },
   unmarked: (cart, name) => cart().add(name),
   overridden: (cart, name) => cart().overridden(name),
+  unmarkedSince: (cart, name) => cart().unmarkedSince(name),
+  fetchUnmarkedSince: (cart, name) => json(cart({}, "two").fetch("http://cart/", post(name, "text"))),
   throws: (cart, name) => cart().throws(name),
   off: (cart, name) => cart({ maxRetries: 0 }).set(name),
   callback: (cart, name) => cart().set(name, () => {}),
@@ -80,8 +101,14 @@ const calls = {
 
 export default {
   async fetch({ url }, env) {
-    const cart = (retry) => env.CARTS.getByName("one", { retry: { timeoutMs: 60_000, ...retry } });
-    if (url.endsWith("runs")) return Response.json(await cart().runs());
+    const cart = (retry, name = "one") => env.CARTS.getByName(name, { retry: { timeoutMs: 60_000, ...retry } });
+    if (url.endsWith("runs")) return Response.json({ ...(await cart().runs()), ...(await cart({}, "two").runs()) });
+    if (url.endsWith("impatient")) {
+      const stub = cart();
+      const blocked = stub.block().then(() => "The block ended first");
+      const call = stub.fetch("http://cart/", { ...post("impatient", "text"), signal: AbortSignal.timeout(300) });
+      return new Response(await Promise.race([blocked, call.catch((error) => error.name)]));
+    }
     const run = async (name) => calls[name](cart, name);
     const outcome = async (name) => [name, await run(name).catch((error) => (error.retryable ? "retryable" : error.name))];
     return Response.json(Object.fromEntries(await Promise.all(Object.keys(calls).map(outcome))));

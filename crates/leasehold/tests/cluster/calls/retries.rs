@@ -14,13 +14,23 @@ fn carts() -> Script {
 async fn check(app: &App, cut: impl Future<Output = ()>) {
     let runs = async || app.get("/runs").await.ok().json();
     let cut = async {
-        eventually("all the calls run", async || (runs().await.as_object()?.len() == 11).then_some(())).await;
+        eventually("all the calls run", async || (runs().await.as_object()?.len() == 13).then_some(())).await;
         cut.await;
     };
     let outcomes = tokio::join!(app.get("/"), cut).0.ok().json();
     let mut expected = json!({ "marked": { "seats": [1] }, "fetch": "text", "request": "text", "result": 7, "tooMany": "RangeError" });
     let mut counts = json!({ "marked": 2, "fetch": 2, "request": 2, "result": 2 });
-    for once in ["unmarked", "overridden", "throws", "off", "callback", "stream", "pipelined"] {
+    for once in [
+        "unmarked",
+        "unmarkedSince",
+        "fetchUnmarkedSince",
+        "overridden",
+        "throws",
+        "off",
+        "callback",
+        "stream",
+        "pipelined",
+    ] {
         (expected[once], counts[once]) = (json!("retryable"), json!(1));
     }
     assert_eq!((outcomes, runs().await), (expected, counts));
@@ -47,4 +57,11 @@ async fn only_a_marked_call_of_another_function_is_sent_again_when_a_deploy_cuts
     );
     let app = cluster.deploy(Script::new("shop", &code).binding(binding)).await;
     check(&app, async { drop(cluster.deploy(carts().var("NEW", "1").immediately()).await) }).await;
+}
+
+#[tokio::test]
+async fn a_fetch_ends_with_its_signal_though_its_object_can_answer_no_question() {
+    let cluster = Cluster::start(1).await;
+    let app = cluster.deploy(carts()).await;
+    assert_eq!(app.get("/impatient").await.ok().text(), "TimeoutError");
 }
