@@ -15,10 +15,10 @@ A handler answers 200 and leaves its calls to `waitUntil`. The door counted a re
 | --- | --- | --- |
 | Who counts? | The glue, as calls are made. Only it knows which request made one, and whether that has been answered | 3 |
 | Who waits? | Requests of the same *kind* as those that owe the calls: the same method, path and query, but for numbers and names | 1 |
-| When? | While that kind owes more calls than a window. The window grows until the tenant's work *queues for a process*, and shrinks while that queue is over a second long | 2 |
+| When? | While that kind owes more calls than a window. The window grows until the function's work *queues for a process*, and shrinks while that queue is over a second long | 2 |
 
 The third needs a cause as well as a symptom. Work that has lasted 10 s may be in a queue, which fewer requests would shorten, or may be waiting for a bank. The evidence of a queue is
-[the delay](the-signal-of-delay.md) of the tenant's processes on this node, or a call of the tenant's that an owner *started* late. In an outage calls start at once or never, so they give none.
+[the delay](the-signal-of-delay.md) of the function's processes on this node and of its services', or a call of theirs that an owner *started* late. In an outage calls start at once or never, so they give none.
 The kind's own calls must be as old, or the queue is someone else's.
 
 Work that only waits is bounded by memory alone: once that is short, no more requests may be at work than have been before. We first took *short* for three fifths of the process's limit, and lost
@@ -47,6 +47,16 @@ Both now cost a pause where a kind's unfinished calls outgrow the window, which 
 The glue attaches a handler to each call of a process that has used `waitUntil`. So a call that fails there, and that the program never looks at, is no unhandled rejection.
 We first kept the calls until the answer, and watched only those of requests with work left. That would have kept every result of a long loop in memory.
 
+## What a model tester found in the first form
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| 15 to 30% of orders that only waited 5 s got 503, while another function of the tenant computed a report | Any of the tenant's processes was evidence of a queue | Only the function's own, and its services' |
+| A crowd over 900 pages such as `/de/men/red-boot` lost 64 to 71% of its calls | Languages and shelves divided the sample until no place had many words, so most pages were of no kind | Many rare kinds that owe calls are joined, and keep the words that each place has |
+| A cache of 92 MB, filled by the first requests, was put down to work for good. 55% of 25 requests a second got 503 | From outside the two grow alike | The bound is lifted once memory stands still while work is replaced |
+
+The last is only shortened: such a function is still held until its first work has ended. We kept the rule, since a refusal can be retried and lost work can't.
+
 ## Measured
 
 Each is one run of a development build, on four cores of a machine with a load average over 100.
@@ -62,6 +72,7 @@ All of these had one node. An outage of the store, and calls that wait for 25 s,
 
 ## What is left
 
+- A queue elsewhere in the same function or its services still counts against calls that only wait. One behind another function's object, which calls further objects, doesn't count at all.
 - A first burst gets in before its cost is known: as many requests as the door admits at once. It is lost only if its calls take over 15 s of one process.
 - A callback of the very same kind as the crowd, as with one `POST /graphql`, waits with it. So does one that itself leaves more calls than the window.
 - Service-worker scripts, and handlers other than the default `fetch`, report nothing. A service that answers at once and has its own `waitUntil` holds none of its caller's visitors.

@@ -2,7 +2,7 @@
 //!
 //! `/orders/17` and `/orders/18` are of one kind, and `/orders/17/paid` is of another. So are `/?do=order` and `/?do=paid`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -11,6 +11,8 @@ const WORDS: usize = 12;
 const LONGEST: usize = 256;
 /// A place at which more words than this are each seen once holds a name, as in `/people/ann`.
 const MOST_SINGLE_WORDS: usize = 8;
+/// A kind with no more of the sample than this is rare.
+const RARE: usize = 2;
 const ABSENT: u64 = 0;
 /// Any word with a digit in it.
 const NUMBER: u64 = 1;
@@ -36,6 +38,23 @@ impl Words {
     }
 }
 
+/// The words that a kind's sample has at each place. A place with many has none here, and takes any.
+#[derive(Default)]
+pub(super) struct Vocabulary([BTreeSet<u64>; WORDS]);
+
+impl Vocabulary {
+    pub fn of<'a>(sample: impl Iterator<Item = &'a Words> + Clone) -> Self {
+        Self(std::array::from_fn(|place| {
+            let words = BTreeSet::from_iter(sample.clone().map(|words| words.0[place]));
+            if words.len() > MOST_SINGLE_WORDS { BTreeSet::new() } else { words }
+        }))
+    }
+
+    pub fn has(&self, words: &Words) -> bool {
+        self.0.iter().zip(words.0).all(|(known, word)| known.is_empty() || known.contains(&word))
+    }
+}
+
 /// `None` stands for any word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Kind([Option<u64>; WORDS]);
@@ -45,13 +64,22 @@ impl Kind {
         self.0.iter().zip(words.0).all(|(ours, theirs)| ours.is_none_or(|ours| ours == theirs))
     }
 
-    /// Divides a sample into kinds.
-    pub fn sort<T>(sample: Vec<(Words, T)>) -> Vec<(Self, Vec<T>)> {
+    /// Divides a sample into kinds. A crowd over many pages makes many rare ones, so those that `owe` are then joined, by method and length.
+    pub fn sort<T>(sample: Vec<(Words, T)>, owes: impl Fn(&T) -> bool) -> BTreeMap<Self, Vec<(Words, T)>> {
         let mut kinds = Vec::from_iter((!sample.is_empty()).then_some((Self::default(), sample)));
         for place in 0..WORDS {
             kinds = kinds.into_iter().flat_map(|(kind, sample)| kind.divide(place, sample)).collect();
         }
-        kinds.into_iter().map(|(kind, all)| (kind, all.into_iter().map(|(_, it)| it).collect())).collect()
+        let is_rare = |all: &[(Words, T)]| all.len() <= RARE && all.iter().any(|(_, it)| owes(it));
+        let are_many = kinds.iter().filter(|(_, all)| is_rare(all)).count() > MOST_SINGLE_WORDS;
+        let mut joined = BTreeMap::<Self, Vec<_>>::new();
+        for (mut kind, all) in kinds {
+            if are_many && is_rare(&all) {
+                kind.0[1..].iter_mut().for_each(|word| *word = word.filter(|word| *word == ABSENT));
+            }
+            joined.entry(kind).or_default().extend(all);
+        }
+        joined
     }
 
     fn divide<T>(self, place: usize, sample: Vec<(Words, T)>) -> Vec<(Self, Vec<(Words, T)>)> {
@@ -73,8 +101,12 @@ mod tests {
     use super::*;
 
     fn is_like(sample: &[String], method: &str, path: &str) -> bool {
-        let kinds = Kind::sort(sample.iter().map(|target| (Words::of_target(target), ())).collect());
-        kinds.iter().any(|(kind, _)| kind.matches(&Words::new(method, path)))
+        let kinds =
+            Kind::sort(sample.iter().map(|target| (Words::of_target(target), ())).collect(), |()| true);
+        let words = Words::new(method, path);
+        kinds
+            .iter()
+            .any(|(kind, all)| kind.matches(&words) && Vocabulary::of(all.iter().map(|it| &it.0)).has(&words))
     }
 
     #[test]
@@ -85,6 +117,17 @@ mod tests {
         for other in ["/api/orders/17?do=paid", "/api/orders/17/paid?do=order", "/api/hook", "/", "/é"] {
             assert!(!is_like(&sample, "POST", other), "{other}");
         }
+    }
+
+    #[test]
+    fn a_crowd_over_many_pages_is_of_one_kind() {
+        let page = |number: u8| {
+            let [language, shelf, thing] = [5, 6, 23].map(|count| char::from(b'a' + number % count));
+            format!("/{language}/{shelf}/{thing}")
+        };
+        let sample = Vec::from_iter((0..40).map(|number| format!("GET http://shop{}", page(number))));
+        assert!((40..250).all(|number| is_like(&sample, "GET", &page(number))));
+        assert!(!is_like(&sample, "GET", "/api/paid/17") && !is_like(&sample, "POST", &page(0)));
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! How many requests may be at work in one process, going by its memory.
 //!
 //! The heap's size can't be read, and a process's memory is often near that limit with garbage alone. So growth is put
-//! down to work only as far as the requests of that time added to the most that were ever at work.
+//! down to work only as far as the requests of that time added to the most that were ever at work. A cache
+//! that the first requests fill looks the same, until work is replaced and the memory stands still.
 
 use crate::watchdog::REQUEST_BYTES;
 
@@ -26,6 +27,9 @@ pub(super) struct Room {
     /// What work is taken to hold when that many are at it.
     held_bytes: f32,
     pub bound: Option<f32>,
+    /// How many requests of the kinds that leave work have been let in during this trial, and the least and most memory in it.
+    pub passed: f32,
+    range: (u64, u64),
 }
 
 impl Room {
@@ -35,6 +39,14 @@ impl Room {
         let share = (added / (now.requests - before.requests).max(1) as f32).min(1.0);
         self.held_bytes += share * (now.bytes as f32 - before.bytes as f32);
         self.most_working += added;
+
+        self.range = (self.range.0.min(now.bytes), self.range.1.max(now.bytes));
+        if self.bound.is_none_or(|bound| self.passed >= bound / 2.0) {
+            if self.bound.is_some() && ((self.range.1 - self.range.0) as f32) < self.held_bytes / 16.0 {
+                self.held_bytes = 0.0;
+            }
+            (self.passed, self.range) = (0.0, (now.bytes, now.bytes));
+        }
 
         // Both leave room for the requests that are on their way.
         let in_heap = self.held_bytes - self.most_working * REQUEST_BYTES as f32;
@@ -67,6 +79,23 @@ mod tests {
     fn work_is_bounded_before_it_fills_the_heap_or_the_process() {
         assert_eq!(bound(12, |requests| (requests, 15_000 + 1024 * requests)), Some(88.0));
         assert_eq!(bound(2000, |requests| (requests, 40 * requests)), Some(9832.0));
+    }
+
+    #[test]
+    fn a_bound_is_lifted_if_memory_stands_still_while_work_is_replaced() {
+        for (swing_mb, is_lifted) in [(0, true), (20, false)] {
+            let mut room = Room::default();
+            for requests in (1..50).map(|number| 8 * number) {
+                let bytes =
+                    (requests.min(88) + requests % 16 / 8 * swing_mb * u64::from(requests > 88)) << 20;
+                room.passed += 8.0;
+                room.hear(
+                    requests.min(88) as f32,
+                    Memory { bytes, requests, limit_bytes: 640 << 20, heap_bytes: 128 << 20 },
+                );
+            }
+            assert_eq!(room.bound > Some(88.0), is_lifted);
+        }
     }
 
     #[test]

@@ -18,7 +18,10 @@ use std::{
 
 use axum::body::Body;
 use http::{Method, Uri};
-use leasehold_model::{TenantId, VersionId};
+use leasehold_model::{
+    FunctionId, VersionId,
+    version::{Binding, Version},
+};
 use leasehold_turns::Queue;
 use parking_lot::Mutex;
 use tokio::{
@@ -43,8 +46,8 @@ const LONGEST_REPORT: usize = 256 << 10;
 pub(super) struct Entrance {
     /// The first of each kind has its turn, and waits for room. The rest wait as at any door.
     waiters: Queue<(ProcessId, Kind), ()>,
-    /// For each tenant, the longest that a call has lately waited to start, and when it started.
-    late_starts: Mutex<HashMap<TenantId, (Duration, Instant)>>,
+    /// For each function, the longest that one of its calls has lately waited to start, and when it started.
+    late_starts: Mutex<HashMap<FunctionId, (Duration, Instant)>>,
 }
 
 impl Default for Entrance {
@@ -111,7 +114,8 @@ impl Arrears {
             }
             // A process that doesn't say, or has ended, keeps nobody out.
             let rows = self.ask().await.unwrap_or_default();
-            let queued = pool.queued(self.life.version.tenant);
+            let owes_calls = rows.iter().any(|row| row.calls > 0.0);
+            let queued = if owes_calls { pool.queued(&self.life.version) } else { Duration::ZERO };
             let memory = (!rows.is_empty()).then(|| self.life.memory());
             self.state.lock().rules.hear(rows, queued, memory, Instant::now());
             self.heard.notify_waiters();
@@ -154,12 +158,25 @@ impl Arrears {
 }
 
 impl Pool {
-    /// How long the tenant's work has lately waited for a process: here, or as a call on its way to an object anywhere.
-    fn queued(&self, tenant: TenantId) -> Duration {
+    /// How long the work of a function, and of the services behind it, has lately waited for a process: here, or as a
+    /// call on its way to an object anywhere. A queue at any other function holds up none of it.
+    fn queued(&self, version: &Version) -> Duration {
+        let mut others = self.launcher.lives();
+        others.retain(|life| life.version.tenant == version.tenant);
+        let (mut names, mut longest) = (vec![version.function_name.clone()], Duration::ZERO);
         let mut late_starts = self.entrance.late_starts.lock();
         late_starts.retain(|_, (_, started)| started.elapsed() < 8 * STEP);
-        let late = late_starts.get(&tenant).map_or(Duration::ZERO, |(waited, _)| *waited);
-        late.max(self.delays.worst_of(tenant))
+        while let Some(name) = names.pop() {
+            for life in others.extract_if(.., |life| life.version.function_name == name) {
+                let late = late_starts.get(&life.version.function).map(|(waited, _)| *waited);
+                longest = longest.max(late.unwrap_or_default()).max(self.delays.at(life.id));
+                names.extend(life.version.bindings.values().filter_map(|binding| match binding {
+                    Binding::Service { function, .. } => Some(function.clone()),
+                    _ => None,
+                }));
+            }
+        }
+        longest
     }
 }
 
@@ -192,12 +209,12 @@ impl Runtimes {
         Some(expected)
     }
 
-    /// Says how long a call of the tenant's has waited for an object to start it. Calls that never start say nothing,
+    /// Says how long a function's call has waited for an object to start it. Calls that never start say nothing,
     /// since they may be waiting for the store.
-    pub fn note_start(&self, tenant: TenantId, waited: Duration) {
+    pub fn note_start(&self, caller: FunctionId, waited: Duration) {
         if waited >= STEP {
             let (now, mut late_starts) = (Instant::now(), self.pool.entrance.late_starts.lock());
-            let last = late_starts.entry(tenant).or_insert((waited, now));
+            let last = late_starts.entry(caller).or_insert((waited, now));
             if waited > last.0 || now - last.1 > STEP {
                 *last = (waited, now);
             }

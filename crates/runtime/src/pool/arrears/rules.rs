@@ -9,7 +9,7 @@ use std::{
 use serde::Deserialize;
 
 use super::{
-    kinds::{Kind, Words},
+    kinds::{Kind, Vocabulary, Words},
     memory::{Memory, Room},
 };
 
@@ -34,6 +34,7 @@ pub(super) struct Row {
 /// One kind of request.
 #[derive(Default)]
 struct Line {
+    vocabulary: Vocabulary,
     /// As last reported: the requests at work, those of them that owe calls, and their calls.
     working: f32,
     owing: f32,
@@ -107,7 +108,9 @@ impl Rules {
 
     pub fn arrive(&mut self, words: &Words) -> Verdict {
         // A word sorts after "any word", so the last that matches is the closest.
-        let Some((&kind, line)) = self.lines.iter().rev().find(|(kind, _)| kind.matches(words)) else {
+        let Some((&kind, line)) =
+            self.lines.iter().rev().find(|(kind, line)| kind.matches(words) && line.vocabulary.has(words))
+        else {
             return Verdict::Pass(None);
         };
         // Handlers that are merely slow have many requests open, so those count only beside some sign of a backlog.
@@ -122,6 +125,7 @@ impl Rules {
         }
         let line = self.lines.get_mut(&kind).expect("it was just found");
         line.passed += 1;
+        self.room.passed += 1.0;
         Verdict::Pass(Some(line.open.clone()))
     }
 
@@ -132,18 +136,19 @@ impl Rules {
         }
     }
 
-    /// `queued` is how long the tenant's work has lately waited for a process. Without that, a long wait may be for a
+    /// `queued` is how long the function's work has lately waited for a process. Without that, a long wait may be for a
     /// timer, the store or a callback, and keeping requests out would not shorten it.
     pub fn hear(&mut self, rows: Vec<Row>, queued: Duration, memory: Option<Memory>, now: Instant) {
         self.lines.retain(|_, line| {
             (line.working, line.owing, line.calls, line.reported) = (0.0, 0.0, 0.0, line.asked_after);
             line.has_waiters() || line.expected() > 0.0
         });
-        for (kind, rows) in
-            Kind::sort(rows.into_iter().map(|row| (Words::of_target(&row.target), row)).collect())
-        {
-            let sum = |each: fn(&Row) -> f32| rows.iter().map(|row| row.requests * each(row)).sum::<f32>();
+        let sample = rows.into_iter().map(|row| (Words::of_target(&row.target), row)).collect();
+        for (kind, rows) in Kind::sort(sample, |row| row.calls > 0.0) {
+            let sum =
+                |each: fn(&Row) -> f32| rows.iter().map(|(_, row)| row.requests * each(row)).sum::<f32>();
             let line = self.lines.entry(kind).or_default();
+            line.vocabulary = Vocabulary::of(rows.iter().map(|(words, _)| words));
             (line.working, line.owing) = (sum(|_| 1.0), sum(|row| row.calls.min(1.0)));
             line.calls = sum(|row| row.calls);
             line.cost = line.calls / line.working.max(1.0);

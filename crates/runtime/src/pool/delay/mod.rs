@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_model::{Delay, TenantId, VersionId};
+use leasehold_model::{Delay, VersionId};
 use metrics::gauge;
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
@@ -21,7 +21,7 @@ use self::{
     cores::Cores,
     processes::{Processes, Waits},
 };
-use crate::{Runtimes, config::Role, launcher::Launcher};
+use crate::{ProcessId, Runtimes, config::Role, launcher::Launcher};
 
 /// Between two probes of the cores, and two looks at the probes that processes have yet to answer.
 const BEAT: Duration = Duration::from_millis(10);
@@ -46,11 +46,9 @@ impl Delays {
         delays
     }
 
-    /// What work waits at the tenant's most delayed process.
-    pub fn worst_of(&self, tenant: TenantId) -> Duration {
-        let waits = self.waits.read();
-        let own = waits.delayed.values().filter(|(of, _)| *of == tenant).map(|(_, delay)| delay.wait());
-        self.cores.delay().wait() + own.max().unwrap_or_default()
+    /// What work waits at this process.
+    pub fn at(&self, process: ProcessId) -> Duration {
+        (self.cores.delay() + self.waits.read().delayed.get(&process).copied().unwrap_or_default()).wait()
     }
 
     fn measure(&self, launcher: &Weak<Launcher>) {
@@ -90,8 +88,7 @@ impl Runtimes {
         let least = || {
             let crew = self.pool.known_crew((version, Role::VISITORS))?;
             let crew = crew.lock();
-            let each =
-                crew.serving().map(|it| waits.delayed.get(&it.life().id).map(|it| it.1).unwrap_or_default());
+            let each = crew.serving().map(|it| waits.delayed.get(&it.life().id).copied().unwrap_or_default());
             each.min_by_key(|delay| delay.micros)
         };
         self.core_delay() + (!waits.delayed.is_empty()).then(least).flatten().unwrap_or_default()

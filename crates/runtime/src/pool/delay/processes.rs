@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_model::{Delay, TenantId};
+use leasehold_model::Delay;
 
 use super::latch::Latch;
 use crate::{ProcessId, life::Life, probe::Probe};
@@ -22,7 +22,7 @@ const LEAST_WEIGHT: f32 = 4.0;
 pub(super) struct Waits {
     pub mean: Delay,
     /// Processes that have no delay are left out.
-    pub delayed: HashMap<ProcessId, (TenantId, Delay)>,
+    pub delayed: HashMap<ProcessId, Delay>,
 }
 
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Processes {
             }
             let delay = watch.latch.delay();
             (weights, waits) = (weights + watch.weight, waits + delay.wait().mul_f32(watch.weight));
-            delayed.extend((delay != Delay::default()).then_some((life.id, (life.version.tenant, delay))));
+            delayed.extend((delay != Delay::default()).then_some((life.id, delay)));
             self.watches.insert(life.id, watch);
         }
         self.weight = weights;

@@ -145,3 +145,26 @@ async fn calls_that_are_slow_and_not_queued_keep_nobody_out() {
     let end = call(&app, "/api/state").await;
     assert!(end["mostOwed"].as_u64() > Some(256), "{end}");
 }
+
+#[tokio::test]
+async fn a_queue_at_another_function_keeps_nobody_out() {
+    let cluster = Dev::nodes(1).start().await;
+    let shop = cluster.deploy(Script::new("shop", SHOP).object("LEDGER", "Ledger")).await;
+    let code = "export default { fetch() {
+        let x = 1;
+        for (let i = 0; i < 3e8; i++) x = (Math.imul(x, 1103515245) + 12345) | 0;
+        return Response.json(x);
+    } }";
+    let report = cluster.deploy(Script::new("report", code)).await;
+    let reader = async |_| loop {
+        report.get("/").await;
+    };
+    let order = async |number| {
+        sleep(Duration::from_millis(100) * number).await;
+        call(&shop, "/api/slowly").await;
+    };
+    tokio::select! {
+        _ = join_all((0..8).map(reader)) => {}
+        _ = join_all((0..100).map(order)) => {}
+    }
+}
