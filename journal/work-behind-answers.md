@@ -21,9 +21,7 @@ The third needs a cause as well as a symptom. Work that has lasted 10 s may be i
 [the delay](the-signal-of-delay.md) of the function's processes on this node and of its services', or a call of theirs that an owner *started* late. In an outage calls start at once or never, so they give none.
 The kind's own calls must be as old, or the queue is someone else's.
 
-Work that only waits is bounded by memory alone: once that is short, no more requests may be at work than have been before. We first took *short* for three fifths of the process's limit, and lost
-the work of 128 requests that each held 1 MB. workerd counts buffers toward the heap, whose limit is a fifth of the process's. The heap's size can't be read, and garbage alone takes many processes that far.
-So growth counts as work's only in the proportion that requests were then adding to the most ever at work, and it is short at half of the heap too.
+Work that only waits is bounded by memory alone: past three fifths of the process's limit, no more requests may be at work than have been before. That doesn't protect [the heap](#the-heap).
 
 ## Options
 
@@ -53,9 +51,18 @@ We first kept the calls until the answer, and watched only those of requests wit
 | --- | --- | --- |
 | 15 to 30% of orders that only waited 5 s got 503, while another function of the tenant computed a report | Any of the tenant's processes was evidence of a queue | Only the function's own, and its services' |
 | A crowd over 900 pages such as `/de/men/red-boot` lost 64 to 71% of its calls | Languages and shelves divided the sample until no place had many words, so most pages were of no kind | Many rare kinds that owe calls are joined, and keep the words that each place has |
-| A cache of 92 MB, filled by the first requests, was put down to work for good. 55% of 25 requests a second got 503 | From outside the two grow alike | The bound is lifted once memory stands still while work is replaced |
+| A cache of 92 MB, filled by the first requests, was put down to work for good. 55% of 25 requests a second got 503 | From outside the two grow alike | The rule for the heap is gone |
 
-The last is only shortened: such a function is still held until its first work has ended. We kept the rule, since a refusal can be retried and lost work can't.
+## The heap
+
+workerd counts buffers toward the heap, whose limit is a fifth of the process's. So the work of 128 requests that each hold 1 MB is lost long before the process is short. The heap's size can't be read, and garbage alone takes many processes that far. We tried twice to infer it:
+
+| Form | A first wave that holds 1 MB each | 50 of those a second for 40 s | A cache of 92 MB, and timers |
+| --- | --- | --- | --- |
+| Growth is work's in the proportion that requests were then adding to the most ever at work ("Bound the work that fills a heap, and keep no call's result") | Refused in time, in 20 runs of 20 | STICKY | 55% refused, for good |
+| The same, lifted once memory stands still while work is replaced ("Hold visitors only for their own function's queue, and see a crowd over many pages") | Refused in time | Work was lost | 159 of the first 400 refused, and then none |
+
+Freed buffers are used again, so memory stands still under live work too. Both forms refuse traffic that 0.5 served, and neither is in the tree. `a_crowd_whose_work_only_waits_is_kept_at_the_door` is still an expected failure. A further attempt needs the heap's size from workerd.
 
 ## Measured
 
@@ -66,7 +73,7 @@ Each is one run of a development build, on four cores of a machine with a load a
 | 200 clients for 25 s, each request leaving three calls of 1 ms over 500 objects | 7,894 got 200, and all 23,682 calls arrived. Nobody was refused, since clients that wait for their answers were only slowed. Before, about half of the calls were lost |
 | 600 requests of 20 calls on one object, more than may wait for it | No call failed |
 | 250 orders of 10 calls, each then waiting for a callback under the same first path segment | No callback was refused, and no call failed |
-| Requests that each hold 1 MB for 25 s | One got 503 before any work was lost, in 20 runs of 20 |
+| The first crowd, over 900 pages | 6,009 got 200, and all 18,027 calls arrived |
 
 All of these had one node. An outage of the store, and calls that wait for 25 s, have been run only against the rules, in `rules/tests.rs`. What the questions cost has not been measured.
 
@@ -76,5 +83,5 @@ All of these had one node. An outage of the store, and calls that wait for 25 s,
 - A first burst gets in before its cost is known: as many requests as the door admits at once. It is lost only if its calls take over 15 s of one process.
 - A callback of the very same kind as the crowd, as with one `POST /graphql`, waits with it. So does one that itself leaves more calls than the window.
 - Service-worker scripts, and handlers other than the default `fetch`, report nothing. A service that answers at once and has its own `waitUntil` holds none of its caller's visitors.
-- Calls to KV, R2, D1, queues and outside servers count only through memory. The heap can still fill first, if each request's work holds under about 250 KB or over 2 MB, or if the crowd grows slowly.
+- Calls to KV, R2, D1, queues and outside servers count only through memory. Work that holds much fills the heap first, and is lost.
 - An RPC on a service counts until its request's work ends, since the glue doesn't see its result.

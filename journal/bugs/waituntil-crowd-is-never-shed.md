@@ -32,7 +32,7 @@ We infer that workerd writes its calls only when its event loop has nothing else
 
 Our wrong guesses were that the first judgement came too late, that the node's tasks were behind its reading, and that it heard late of the process's first `waitUntil`. Bounding the calls of the last 3 s, with no judgement, cured nothing.
 
-**Tests.** They are in `objects::overload::afterwork`. Three were expected failures. The others guard against the faults of the forms above.
+**Tests.** They are in `objects::overload::afterwork`. Two were expected failures, and `a_crowd_whose_work_only_waits_is_kept_at_the_door`, whose work fills the heap, still is. The others guard against the faults of the forms above.
 
 ## Why the fifth form was taken back
 

@@ -23,7 +23,7 @@ use crate::{
     connections::Listening,
     fairness::Fairness,
     probe::Probe,
-    watchdog::{Limits, STALL, Sample, TICK, Verdict, Watchdog},
+    watchdog::{Limits, REQUEST_BYTES, STALL, Sample, TICK, Verdict, Watchdog},
 };
 
 /// What a process is taken to use until it has been measured.
@@ -153,7 +153,6 @@ pub(crate) struct Life {
     manner: Mutex<Manner>,
     role: Role,
     limits: Limits,
-    heap_bytes: u64,
     watch: Mutex<Watch>,
 }
 
@@ -216,7 +215,6 @@ impl Life {
             manner: Mutex::default(),
             role,
             limits,
-            heap_bytes: u64::from(role.heap_mb(plan.tenant)) << 20,
             watch: Mutex::default(),
         }
     }
@@ -314,14 +312,11 @@ impl Life {
         }
     }
 
-    /// Measured afresh.
-    pub fn memory(&self) -> crate::pool::Memory {
-        crate::pool::Memory {
-            bytes: self.child.private_bytes(),
-            requests: self.requests.load(Relaxed),
-            limit_bytes: self.limits.memory_bytes,
-            heap_bytes: self.heap_bytes,
-        }
+    /// It is measured afresh, and leaves room for the requests that are on their way.
+    pub fn is_near_memory_limit(&self) -> bool {
+        let for_requests =
+            u64::from(self.in_flight.load(Relaxed)) * REQUEST_BYTES + self.buffers.most_bytes();
+        self.child.private_bytes() > self.limits.memory_bytes * 3 / 5 + for_requests
     }
 
     /// How many requests, calls and socket messages it has been given.

@@ -46,7 +46,7 @@ pub use seats::{Purpose, Seat};
 pub use start::HostStart;
 use tokio::sync::Notify;
 
-pub(crate) use self::{afterwork::Afterwork, arrears::Memory};
+pub(crate) use self::afterwork::Afterwork;
 use self::{arrears::Entrance, crew::Crew, delay::Delays, ledger::Ledger, memory::CrowdedOut};
 use crate::{Gate, RunError, Versions, config::Role, launcher::Launcher};
 

@@ -29,7 +29,6 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-pub(crate) use self::memory::Memory;
 use self::{
     kinds::{Kind, Words},
     rules::{Row, Rules, STEP, Verdict},
@@ -116,8 +115,8 @@ impl Arrears {
             let rows = self.ask().await.unwrap_or_default();
             let owes_calls = rows.iter().any(|row| row.calls > 0.0);
             let queued = if owes_calls { pool.queued(&self.life.version) } else { Duration::ZERO };
-            let memory = (!rows.is_empty()).then(|| self.life.memory());
-            self.state.lock().rules.hear(rows, queued, memory, Instant::now());
+            let is_short = !rows.is_empty() && self.life.is_near_memory_limit();
+            self.state.lock().rules.hear(rows, queued, is_short, Instant::now());
             self.heard.notify_waiters();
             sleep(BETWEEN_QUESTIONS).await;
         }

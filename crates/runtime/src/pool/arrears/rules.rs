@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::{
     kinds::{Kind, Vocabulary, Words},
-    memory::{Memory, Room},
+    memory::Room,
 };
 
 /// How many calls one kind may owe before anything is known of their pace, and however slow that is.
@@ -125,7 +125,6 @@ impl Rules {
         }
         let line = self.lines.get_mut(&kind).expect("it was just found");
         line.passed += 1;
-        self.room.passed += 1.0;
         Verdict::Pass(Some(line.open.clone()))
     }
 
@@ -138,7 +137,7 @@ impl Rules {
 
     /// `queued` is how long the function's work has lately waited for a process. Without that, a long wait may be for a
     /// timer, the store or a callback, and keeping requests out would not shorten it.
-    pub fn hear(&mut self, rows: Vec<Row>, queued: Duration, memory: Option<Memory>, now: Instant) {
+    pub fn hear(&mut self, rows: Vec<Row>, queued: Duration, is_short_of_memory: bool, now: Instant) {
         self.lines.retain(|_, line| {
             (line.working, line.owing, line.calls, line.reported) = (0.0, 0.0, 0.0, line.asked_after);
             line.has_waiters() || line.expected() > 0.0
@@ -156,9 +155,7 @@ impl Rules {
             line.age = Duration::try_from_secs_f32(age_ms / 1000.0).unwrap_or_default();
         }
 
-        if let Some(memory) = memory {
-            self.room.hear(self.lines.values().map(|line| line.working).sum(), memory);
-        }
+        self.room.hear(self.lines.values().map(|line| line.working).sum(), is_short_of_memory);
         if now - self.stepped >= STEP {
             self.step(queued, now);
         }

@@ -96,10 +96,9 @@ impl World {
             calls: calls as f32,
             age_ms: if calls > 0 { 10.0 * (self.tick - at) as f32 } else { 0.0 },
         });
-        let bytes = if self.working.len() > self.memory_holds { 900 } else { 100 };
-        let memory = Memory { bytes, requests: 0, limit_bytes: 1000, heap_bytes: 1000 };
+        let is_full = self.working.len() > self.memory_holds;
         self.rules.ask();
-        self.rules.hear(rows.collect(), queued, Some(memory), self.start + TICK * self.tick);
+        self.rules.hear(rows.collect(), queued, is_full, self.start + TICK * self.tick);
     }
 }
 
