@@ -59,7 +59,7 @@ workerd counts buffers toward the heap, whose limit is a fifth of the process's.
 
 | Form | A first wave that holds 1 MB each | 50 of those a second for 40 s | A cache of 92 MB, and timers |
 | --- | --- | --- | --- |
-| Growth is work's in the proportion that requests were then adding to the most ever at work ("Bound the work that fills a heap, and keep no call's result") | Refused in time, in 20 runs of 20 | STICKY | 55% refused, for good |
+| Growth is work's in the proportion that requests were then adding to the most ever at work ("Bound the work that fills a heap, and keep no call's result") | Refused in time, in 20 runs of 20 | 731 served, and none lost | 55% refused, for good |
 | The same, lifted once memory stands still while work is replaced ("Hold visitors only for their own function's queue, and see a crowd over many pages") | Refused in time | Work was lost | 159 of the first 400 refused, and then none |
 
 Freed buffers are used again, so memory stands still under live work too. Both forms refuse traffic that 0.5 served, and neither is in the tree. `a_crowd_whose_work_only_waits_is_kept_at_the_door` is still an expected failure. A further attempt needs the heap's size from workerd.
