@@ -353,9 +353,8 @@ mod tests {
         let mut folder = Folder { path: path.path().into(), ..Folder::default() };
         let mut chosen = |name: Option<&str>, address: &str| {
             assert!(folder.reload().is_empty());
-            let served = folder.served.load();
-            let chosen = name.map_or(served.for_address(address.parse().unwrap()), |it| served.for_host(it));
-            chosen.unwrap().key.cert[0].clone()
+            let tls = crate::Tls { own: folder.served.clone(), ..crate::Tls::new(None).unwrap() };
+            crate::Resolver(tls, address.parse().unwrap()).choose(name).unwrap().cert[0].clone()
         };
         let (first, by_address) = (put("a", "shop.example"), put("b", "10.0.0.7"));
         assert_eq!([chosen(None, "10.0.0.7"), chosen(None, "10.0.0.8")], [by_address, first]);

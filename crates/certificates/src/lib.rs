@@ -121,8 +121,14 @@ struct Resolver(Tls, IpAddr);
 
 impl ResolvesServerCert for Resolver {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.choose(hello.server_name())
+    }
+}
+
+impl Resolver {
+    fn choose(&self, name: Option<&str>) -> Option<Arc<CertifiedKey>> {
         let Self(tls, address) = self;
-        let chosen = match hello.server_name() {
+        let chosen = match name {
             Some(host) => tls.for_host(host),
             None => tls.own.load().for_address(*address),
         };

@@ -59,6 +59,8 @@ pub struct Upstream {
 pub struct Balancer {
     nodes: RwLock<Vec<Arc<Upstream>>>,
     client: Client<Connector, Full<Bytes>>,
+    /// As in a run on many machines.
+    follows_readiness: AtomicBool,
 }
 
 impl Balancer {
@@ -68,7 +70,7 @@ impl Balancer {
         let connector = MapResponse::new(connector, reset_on_close as fn(Stream) -> Stream);
         let mut builder = Client::builder(TokioExecutor::new());
         let client = builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT).build(connector);
-        let balancer = Self { nodes: RwLock::default(), client };
+        let balancer = Self { nodes: RwLock::default(), client, follows_readiness: false.into() };
         balancer.set(addresses);
         balancer
     }
@@ -101,6 +103,7 @@ impl Balancer {
 
     /// Asks each node's `/ready`, in the order of the nodes, for as long as it is one of them. Silence changes nothing.
     pub(crate) fn follow_readiness(&self, urls: &[http::Uri]) {
+        self.follows_readiness.store(!urls.is_empty(), Relaxed);
         for (node, url) in self.nodes().iter().map(Arc::downgrade).zip(urls.iter().cloned()) {
             let client = self.client.clone();
             tokio::spawn(async move {
@@ -173,7 +176,8 @@ impl Balancer {
         drop(self);
         while let Some((balancer, node)) = balancer.upgrade().zip(node.upgrade()) {
             // One that takes connections again may be too busy to pass the check, and still be better than none.
-            if node.refusing.load(Relaxed)
+            if balancer.follows_readiness.load(Relaxed)
+                && node.refusing.load(Relaxed)
                 && matches!(
                     tokio::time::timeout(HEALTH_TIMEOUT, TcpStream::connect(address)).await,
                     Ok(Ok(_))

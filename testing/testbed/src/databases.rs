@@ -47,7 +47,7 @@ impl Database {
         Self::start(command, folder, "postgres", host, "ready to accept connections").await
     }
 
-    pub async fn mysql(host: IpAddr, connections: u32) -> Self {
+    pub async fn mysql(host: IpAddr, connections: u32, may_set_globals: bool) -> Self {
         let folder = folder_with_certificate(host);
         let user = format!("create user shop identified by '{}';", Self::PASSWORD);
         folder.write(
@@ -56,7 +56,7 @@ impl Database {
                 &user,
                 "create database shop;",
                 "grant all on shop.* to shop;",
-                "grant system_variables_admin on *.* to shop;\n",
+                if may_set_globals { "grant system_variables_admin on *.* to shop;\n" } else { "" },
             ]
             .join("\n"),
         );

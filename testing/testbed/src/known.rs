@@ -1,4 +1,4 @@
-//! Tests of bugs that are still open, each of which has a line in the README's known issues.
+//! Tests of bugs that are still open, each of which has a line in docs/known-issues.md.
 //!
 //! Such a test asserts the right behaviour and runs like any other. It may fail only with the bug's own
 //! symptom, so a different failure is never hidden by it.

@@ -77,8 +77,8 @@ async fn nodes_and_then_coordinators_are_upgraded_and_nodes_die_halfway(release:
     // An old coordinator settles a new node's log and then an old one's, each for heirs of both releases.
     kill(&mut trial, 4).await;
     kill(&mut trial, 2).await;
-    succeeds(offline(&trial.fleet.minio, &["verify"]).await, "Sound");
     let healed = trial.second() + 1;
+    succeeds(offline(&trial.fleet.minio, &["verify"]).await, "Sound");
     upgrade_node(&mut trial, 3).await;
     upgrade_coordinators(&mut trial).await;
     format_rises(&trial.fleet).await;

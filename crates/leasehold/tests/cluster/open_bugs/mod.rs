@@ -1,4 +1,4 @@
-//! Expected failures that share no rig with a passing test. Each has a line in the README's known issues.
+//! Expected failures that share no rig with a passing test. Each has a line in docs/known-issues.md.
 
 mod api;
 mod disks;

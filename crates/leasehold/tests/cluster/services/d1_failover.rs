@@ -106,7 +106,7 @@ async fn only_a_write_that_a_drain_or_a_failover_cuts_off_has_the_words_that_ret
             let (database, _) = eventually("the endless query runs", busy).await;
             match fault {
                 "reset" => database.kill(),
-                "drain" => drop(node.terminate().await),
+                "drain" => node.terminate().await,
                 _ => node.destroy(),
             }
         };

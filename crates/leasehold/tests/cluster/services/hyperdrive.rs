@@ -41,7 +41,8 @@ impl Shop {
     async fn open_with(server: &str, launch: Launch, nodes: usize) -> Self {
         let host = own_ip();
         let (scheme, database) = match server {
-            "mysql" => ("mysql", Database::mysql(host, 100).await),
+            "mysql" => ("mysql", Database::mysql(host, 100, false).await),
+            "mysql, as its admin" => ("mysql", Database::mysql(host, 100, true).await),
             "mariadb" => ("mysql", Database::mariadb(host, 100).await),
             _ => ("postgres", Database::postgres(host, 100).await),
         };

@@ -56,6 +56,46 @@ const handlers = {
       await message.forward(GOOD).catch(() => message.setReject("Gone"));
     }
   },
+  "awaits two that fail": (message) => Promise.all([BAD, BAD].map((to) => message.forward(to))).catch(() => later()),
+  "awaits what other work logs"(message) {
+    const sent = message.forward(BAD);
+    waitUntil(sent.catch(console.log));
+    return sent.catch(() => later());
+  },
+  "awaits it among others": (message) => Promise.allSettled([message.forward(BAD), later()]).then(() => later()),
+  "awaits it with a time limit": (message) => Promise.race([message.forward(BAD), scheduler.wait(60_000)]).catch(() => later()),
+  async "awaits its helper late"(message) {
+    const tried = tryToForward(message);
+    await read(message).then(() => later());
+    await tried;
+  },
+  async "awaits its catch late"(message) {
+    const caught = message.forward(BAD).catch(console.log);
+    await slowly(message);
+    await caught;
+  },
+  "awaits it through callbacks": (message) => new Promise((resolve) => void message.forward(BAD).catch(() => resolve())),
+  async "awaits it through callbacks, and works on"(message) {
+    await new Promise((resolve) => void message.forward(BAD).catch(() => resolve()));
+    await later();
+  },
+  async "awaits it with no stack traces"(message) {
+    const ownTraces = { stackTraceLimit: 0, prepareStackTrace: () => "" };
+    Object.assign(Error, ownTraces);
+    await tryToForward(message);
+    if (Object.entries(ownTraces).some(([name, value]) => Error[name] !== value)) throw new Error("They were changed");
+  },
+  async "catches it late"(message) {
+    const sent = message.forward(BAD);
+    await read(message);
+    await sent.catch(() => {});
+  },
+  async "catches it beside other work"(message) {
+    const sent = message.forward(BAD);
+    [0, 1000].forEach((time) => waitUntil(scheduler.wait(time)));
+    await sent.catch(() => waitUntil(Promise.resolve()));
+  },
+  "takes the first that works": (message) => Promise.any([GOOD, BAD].map((to) => message.forward(to))),
   "begins and fails after the return": (message, ctx) => ctx.waitUntil(later(() => message.forward(BAD))),
   "fails in imported work": (message) => waitUntil(later(() => waitUntil(later(() => message.forward(BAD))))),
   "fails beside one that works": (message, ctx) => [BAD, GOOD].forEach((to) => ctx.waitUntil(message.forward(to))),

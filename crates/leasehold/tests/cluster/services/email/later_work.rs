@@ -43,6 +43,17 @@ async fn no_way_of_catching_its_error_hides_a_failed_forward() {
         ("is slow, and only reports it", "451"),
         ("is slow, and leaves it to a helper", "451"),
         ("awaits it and catches it", "451"),
+        ("awaits two that fail", "451"),
+        ("awaits what other work logs", "451"),
+        ("awaits it among others", "451"),
+        ("awaits it with a time limit", "451"),
+        ("awaits its helper late", "451"),
+        ("awaits its catch late", "451"),
+        ("awaits it through callbacks", "451"),
+        ("awaits it through callbacks, and works on", "451"),
+        ("awaits it with no stack traces", "451"),
+        ("catches it late", "451"),
+        ("catches it beside other work", "451"),
         ("gives bad headers", "451"),
     ])
     .await;
@@ -57,6 +68,7 @@ async fn a_forward_that_works_hides_no_failed_one() {
         ("is logged after one that works", "550"),
         ("fails beside one that works", "550"),
         ("takes whichever works", "550"),
+        ("takes the first that works", "550"),
     ])
     .await;
 }

@@ -6,6 +6,7 @@ use leasehold_testbed::Launch;
 use super::Shop;
 
 async fn with_reuse(server: &str) -> Shop {
+    let server = if server == "mysql" { "mysql, as its admin" } else { server };
     let shop = Shop::open_with(server, Launch::direct(), 1).await;
     shop.app.get("/plainLogIns").await.ok();
     shop
