@@ -15,7 +15,9 @@ pub(crate) struct Rot(Arc<Mutex<BTreeMap<String, (Instant, Instant)>>>);
 
 impl Rot {
     pub fn has(&self, key: &str) -> bool {
-        self.0.lock().get(key).is_some_and(|(first, last)| *last - *first >= BucketError::ROT_PATIENCE)
+        // A reader of packs gives up after the whole of that time, and must have the verdict before.
+        let patience = BucketError::ROT_PATIENCE * 3 / 4;
+        self.0.lock().get(key).is_some_and(|(first, last)| *last - *first >= patience)
     }
 
     /// One try, after which a file that keeps failing is missing. It is only for a reader that can do without the file.

@@ -53,7 +53,7 @@ impl Database {
         folder.write(
             "create.sql",
             [
-                &user,
+                user.as_str(),
                 "create database shop;",
                 "grant all on shop.* to shop;",
                 if may_set_globals { "grant system_variables_admin on *.* to shop;\n" } else { "" },

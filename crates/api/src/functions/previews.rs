@@ -41,7 +41,7 @@ pub async fn show(call: Call) -> Reply {
 #[derive(Deserialize)]
 pub struct Subdomain {
     enabled: bool,
-    /// Left out, it stays as it is.
+    /// Wrangler leaves it out if the config does, and old code must not stay public then.
     previews_enabled: Option<bool>,
 }
 
@@ -55,8 +55,7 @@ pub async fn set(call: Call, Json(Subdomain { enabled, mut previews_enabled }): 
         function.subdomain = enabled;
         function.previews = match previews_enabled {
             Some(true) => Some(of(&*api.history(&function).await?)),
-            Some(false) => None,
-            None => function.previews,
+            _ => None,
         };
         draft.put_function(function);
         Ok((draft, ()))

@@ -5,7 +5,7 @@ use leasehold_api::{
     service::{ApiError, Draft, Result, ensure},
 };
 use leasehold_model::{
-    TenantId,
+    Format, TenantId,
     catalog::{Detail, Namespace},
     service::{ResourceDetail, Settings},
 };
@@ -46,6 +46,11 @@ impl BucketSettings {
         bucket: &str,
         change: impl Fn(&mut Self, &Draft) -> Result<T>,
     ) -> Result<T> {
+        // An earlier release would drop the hosts, and send no events.
+        api.member
+            .format()
+            .require(Format::V0_6, "a bucket's rules and domains")
+            .map_err(ApiError::invalid)?;
         let edit = |draft: &mut Draft| {
             let old = BUCKETS.find(&draft.catalog, tenant, bucket)?;
             let mut settings = Self::of(&old);

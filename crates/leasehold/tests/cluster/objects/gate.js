@@ -4,7 +4,7 @@ import { connect } from "cloudflare:sockets";
 import { DurableObject } from "cloudflare:workers";
 
 const bytes = (text) => new TextEncoder().encode(text);
-let spinning = false;
+let [spinning, hasEnded] = [false, false];
 
 export class Sender extends DurableObject {
   // The commit takes long enough for a node to act on bytes that are sent ahead of it.
@@ -52,7 +52,7 @@ export class Sender extends DurableObject {
 
   // Each keeps a timer due while the others compute, so the process is never idle.
   async spin() {
-    for (spinning = true; spinning; await scheduler.wait(1)) {
+    for (spinning = true; !hasEnded; await scheduler.wait(1)) {
       for (let step = 0; step < 5e6; step++) this.sum = step;
     }
   }
@@ -66,7 +66,7 @@ export class Sender extends DurableObject {
       this.ctx.storage.kv.put("key", Math.random());
       for (let call = 0; call < 20; call++) await this.ctx.storage.sync();
     });
-    spinning = false;
+    hasEnded = true;
     await spinners;
   }
 

@@ -99,3 +99,47 @@ async fn a_loaded_facets_transaction_that_removes_a_facet_is_not_saved_in_part()
     assert_eq!(returned_after_a_reset(&app, json!(["object", "a", "facet", "isSold"])).await, false);
     assert_eq!(returned(&app, json!(["object", "a", "facet", "inner", "isSold"])).await, true);
 }
+
+const SLOW_FACET: &str = r#"
+import { DurableObject } from "cloudflare:workers";
+const SOURCE = `import { DurableObject } from "cloudflare:workers";
+export class Till extends DurableObject {
+  pay() { this.ctx.waitUntil(scheduler.wait(20_000).then(() => this.ctx.storage.put("paid", true))); }
+  async isPaid() { return (await this.ctx.storage.get("paid")) ?? false; }
+}`;
+export class Shop extends DurableObject {
+  ask(method) {
+    const code = { compatibilityDate: "2026-06-01", mainModule: "a.js", modules: { "a.js": SOURCE } };
+    const load = () => ({ class: this.env.LOADER.get("till", () => code).getDurableObjectClass("Till") });
+    return this.ctx.facets.get("till", load)[method]();
+  }
+}
+export default { fetch: async ({ url }, { SHOPS }) => Response.json((await SHOPS.getByName("a").ask(url.split("/").pop())) ?? null) };
+"#;
+
+/// Loaded code has no glue, so the node sees none of its work.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_waits_for_a_loaded_facets_work() {
+    let cluster = Dev::nodes(1).start().await;
+    let version = |number: &str| {
+        let loader = json!({ "type": "worker_loader", "name": "LOADER" });
+        Script::new("host", SLOW_FACET).binding(loader).var("NUMBER", number).object("SHOPS", "Shop")
+    };
+    let app = cluster.deploy(version("1")).await;
+    app.get("/pay").await.ok();
+    let is_due = tokio::time::sleep(std::time::Duration::from_secs(22));
+    let keep_asking = async {
+        loop {
+            app.get("/isPaid").await;
+        }
+    };
+    tokio::select! {
+        _ = async { tokio::join!(cluster.deploy(version("2")), is_due) } => {}
+        () = keep_asking => {}
+    }
+    let is_paid = app.get_when_served("/isPaid").await.json();
+    leasehold_testbed::expected_failure("was cut", async {
+        assert_eq!(is_paid, true, "the payment was cut")
+    })
+    .await;
+}

@@ -266,6 +266,11 @@ async fn the_last_release_never_gets_to_read_a_limited_token() {
     fleet.add_node(Launch::default()).await.ready().await;
     fleet.nodes[0].terminate().await;
     fails(fleet.run(&limited).await, "needs cluster format 5");
+    let at_new_node = Account { api_url: account_in(&fleet.file()).api_url, ..full.clone() };
+    result(&at_new_node, "POST /r2/buckets", json!({ "name": "files" })).await;
+    let public =
+        send(&at_new_node, "PUT /r2/buckets/files/domains/managed", json!({ "enabled": true })).await;
+    assert!(public.text().contains("needs cluster format 5"), "{}", public.text());
     succeeds(fleet.run(&["tenant", "token", "create", "acme"]).await, "lh_");
 
     fleet.add_coordinator(Launch::default().env("LEASEHOLD_UPGRADE_WAIT", 3)).await.ready().await;

@@ -45,10 +45,13 @@ async fn versions_and_aliases_have_hosts_while_the_config_asks_for_them(project:
     upload("its own", "deploy").await;
     assert_eq!(project.served("pr-7-my-shop").await, "its own");
 
-    config["preview_urls"] = json!(false);
-    project.configure("my-shop", config.clone());
-    project.run("triggers deploy").await;
-    assert!(is_hidden(&second).await);
+    for (wanted, is_public) in [(Some(false), false), (Some(true), true), (None, false)] {
+        config.as_object_mut().unwrap().remove("preview_urls");
+        config.as_object_mut().unwrap().extend(wanted.map(|it| ("preview_urls".into(), it.into())));
+        project.configure("my-shop", config.clone());
+        project.run("triggers deploy").await;
+        assert_eq!(is_hidden(&second).await, !is_public, "{wanted:?}");
+    }
 
     config["preview_urls"] = json!(true);
     config["migrations"] = json!([{ "tag": "v1", "new_sqlite_classes": ["Cart"] }]);
