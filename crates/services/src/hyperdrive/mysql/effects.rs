@@ -2,24 +2,10 @@
 
 use crate::hyperdrive::sql::has_word;
 
-/// How the statements begin whose effects end with their transaction.
-const PASSING: [&str; 16] = [
-    "select",
-    "insert",
-    "update",
-    "delete",
-    "replace",
-    "with",
-    "do",
-    "begin",
-    "start",
-    "commit",
-    "rollback",
-    "savepoint",
-    "release",
-    "show",
-    "describe",
-    "explain",
+/// How the statements begin whose effects end with their transaction. A savepoint can be made before the server says that there is one.
+const PASSING: [&str; 15] = [
+    "select", "insert", "update", "delete", "replace", "with", "do", "begin", "start", "commit", "rollback",
+    "release", "show", "describe", "explain",
 ];
 /// What such a statement may not mention. `atomic` begins one of MariaDB's programs, and `next` may draw from a sequence.
 const LASTING: [&[u8]; 6] =
@@ -105,11 +91,20 @@ impl Effects {
         let is_several = code.trim_end().trim_end_matches(';').contains(';');
         let leaves = code.split(';').map(left_by).max().unwrap_or(Leaves::Nothing);
         let first = code.split(';').next().unwrap_or_default().trim_start();
-        let asks = ["row_count()", "found_rows()", "@@warning_count", "@@error_count"];
+        let asks = [
+            "row_count()",
+            "found_rows()",
+            "@@warning_count",
+            "@@error_count",
+            "lastval(",
+            "previousvaluefor",
+        ];
+        let closed_up =
+            String::from_iter(first.split_whitespace()).replace("@@session.", "@@").replace("@@local.", "@@");
         Self {
             // Sending the setting again would repeat the other statements.
             leaves: if leaves == Leaves::Setting && is_several { Leaves::State } else { leaves },
-            looks_back: asks.iter().any(|it| first.contains(it))
+            looks_back: asks.iter().any(|it| closed_up.contains(it))
                 || first.starts_with("get ")
                 || first.starts_with("show") && has_word(first.as_bytes(), &[b"warnings", b"errors"]),
         }
@@ -175,6 +170,7 @@ mod tests {
                 "select 1 /*! into @one */",
                 "select 1--1, @one := 2",
                 "call audit()",
+                "savepoint a",
             ],
         );
         assert_eq!(Effects::of(br"select 'a\', @one := 2", false).leaves, Leaves::State);
@@ -183,7 +179,8 @@ mod tests {
     #[test]
     fn a_question_about_the_last_statement_is_known() {
         let looks_back = |sql: &str| Effects::of(sql.as_bytes(), true).looks_back;
-        assert!(["SELECT ROW_COUNT()", "show count(*) warnings"].into_iter().all(looks_back));
+        assert!(["SELECT ROW_COUNT( )", "show count(*) warnings"].into_iter().all(looks_back));
+        assert!(["select @@SESSION.warning_count", "select lastval(s)"].into_iter().all(looks_back));
         assert!(!["select row_count from errors", "do 1; select row_count()"].into_iter().any(looks_back));
     }
 }
