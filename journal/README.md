@@ -173,5 +173,6 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Running the whole suite in 15 minutes](test-suite-time.md)
 - [Making the suite dependable](a-dependable-suite.md)
 - [The last check of the promises](final-check.md)
+- [Trying to break the first changes after 0.5.0](testing-the-growth.md)
 - [Work that was set aside](set-aside.md)
 - [Checking the fixes that followed 2a23c7f](checking-the-fixes.md)

@@ -111,3 +111,70 @@ For a change to R2, its 17 tests on clusters took 48 s on four busy cores, with 
 - A whole run. Its steps were rehearsed on five tests, with the profile `timed` at `opt-level = 0` and no Clippy. We expect it to be 2 to 4 minutes longer, for one more build and the wait between the stages.
 - How often each variant is caught, but for the three new scenes. The first catch is one sample. The thinnest left are `hearsay-goes-free` (251), `earlier-put` (178) and `roster-counts-unsaved` (136).
 - How often `a_crowd_that_comes_in_a_second_has_its_nodes_within_two` would miss on other seeds. It wants a width of 80 nodes, and one seed of nine has 75. Its smallest crowd takes 1.95 s of 2.
+
+## A second reading
+
+A model that wrote none of these changes read every test and part of the rig that existed at 6313473 and had changed or gone by the first whole run, inline tests included.
+It built and ran nothing.
+
+### Weaker
+
+| Test or part | How | The smallest edit that restores it |
+| --- | --- | --- |
+| The hand-over's simulation: "old code stayed after a deploy" | The limit went from 15 s to the time for work plus 23 s. That is so even with no time for work, where there is no trial. With 20 s for work it falls at 43 to 48 s, and a run ends at 45 s | Add `WORK_LIMIT` only if `time_for_work` is not zero, and make `RUN` 50 s |
+| `nodes_and_then_coordinators_are_upgraded_and_nodes_die_halfway` | Its text is the same. But `healed` is taken after a `verify` that now lasts 3 s longer, so calls may fail for 3 s more | Take `healed` before the `verify` |
+| `tail_hears_objects` | It no longer asks for an object's request URL, response status or `rpcMethod`, nor that an alarm's line is in the alarm's event. A logged object is now expected as text. The product lost these when tails stopped resetting objects, and the changelog tells only of calls that print nothing | Keep the old assertions as an expected failure, with a known issue |
+| `no_message_after_a_deploy_reaches_old_code` | A plain deploy gets one round of this race, where it had four. The other three use `immediate` | Run four rounds of each strategy, on separate objects |
+| `email::later_work` | Twelve ways of catching a forward's error were dropped, and not given their new answers. They include `allSettled`, a race with a time limit, a late `catch` and callbacks | Put the rows back with 451, and "takes the first that works" with 550 |
+| The load's balancer | When every node is down, it now tries one as soon as that takes a connection. Before, it waited for `/health`, and the wait counted towards the stall | Do so only where it also follows `/ready`, which is on many machines |
+| The tests' MySQL user | It has `system_variables_admin` in every test, so none would notice if the product came to need that | Grant it only for `hyperdrive::turns` |
+| `a_renewal_with_the_old_times_is_served_and_so_is_the_pair_for_an_address` | The test now chooses between a name and an address itself. It used to call the product's resolver | Call the resolver |
+| Timed tests | They run an optimised program. This was asked for. Limits and lanes are the same, and a panic now ends the node | None |
+
+All but the last have since been made, as the table says, and pass.
+
+### As strict
+
+| Test or part | Change | Why it holds |
+| --- | --- | --- |
+| Limits checked by `is_within` and `within` | They are recorded | The figures are the same. Two `<` became `<=` |
+| Two stages, shared lanes, profiles | The order of the run, and the place of the locks | Every test is in one stage, and any failure fails the run. No lane is wider. The one longer timeout is for a new test that waits for a build |
+| The simulation's streams | Every run was redrawn once | The seeds' numbers, distributions and checks are the same. The failure that this brought was fixed in the product |
+| Three broken variants | They are searched in scenes | The sound code must pass 32 seeds of each scene, and 5 to 11 of 16 catch the variant. But nothing shows any more that drawn faults reach them |
+| The search for a stalled hand-over; the simulation's priority | Four threads; 14 for 19 | The seeds and assertions are the same, and time is simulated |
+| The variant `ends-before-closing`; `only_a_hurried_end_cuts_slow_calls` | Gone with their code | `deploys_keep_an_objects_files_and_its_later_writes_are_saved` and `a_call_and_streams_end_on_the_old_code_while_their_neighbour_runs_the_new` check both on a cluster |
+| Two tests of `callers`, four of `lobbies`, and `long_payments_outlast_hand_overs_that_overlap` | They deploy with `immediate` | That is the old behaviour, and their assertions are the same |
+| Ten expected failures: two of copies, three of crowds and five of deploys | They are plain tests | The loads and limits are the same. The slow bank's test now waits for the new code's payments, as its sibling does, but a payment that was cut stays owed |
+| Forwarding at half of the budget; a put after half a deletion | The race is ordered | Each must show its bug every time |
+| Mail's other rows | A caught failure gets 451, and a dead address beside a live one 550 | The rule changed. No refusal became an acceptance, and a busy address must still get 451 |
+| A forgotten MySQL session | It holds a temporary table | A plain one now survives, which `hyperdrive::turns` checks |
+| Restores | They pass `--live`, or expect a drill | `--live` is the old behaviour |
+| Warnings of settings with no effect | Five are no longer expected | Those settings now work |
+| A crowd at a function's home | The unit test went with its counter | `routing::traffic` tests the rule that replaced it |
+| The switch's tests | No case for a tailed object | Objects' processes are no longer tailed that way |
+| Words of a reset and of a warning, signatures, moved files | Mechanical | The same things are asserted |
+
+### No longer tested
+
+- What a forced hand-over does to work that waits for two alarms, for a socket's reply or for a slow bank. The old tests held the bank's loss to 50 orders, and wanted the alarms' cut logged. These bugs remain in moves. A copy of each old test with `immediate` would keep them in view.
+- A plain deploy with a client that leaves meanwhile, with sockets that the object closes, or with a hibernation hook that is interrupted. The same goes for a stream that is cut when the 30 s are over.
+- In the simulation, when an old process ends. The rig now decides that, where the product's code did. A process that winds down with no deploy is no longer drawn.
+- That other programs' load doesn't narrow the door (`other_programs_cannot`). The rule was reversed on purpose.
+- That `leasehold deploy` prints a warning that does not come from the upload.
+
+### Known issues
+
+Every name on that page matches a test that is still expected to fail, and every expected failure is named there.
+The line on leaving objects' alarms, and the clause on an endless job's last orders, have lost their tests.
+The line on overlapping hand-overs speaks of work that never pauses in a plain deploy, but its test uses `immediate`.
+
+### Words in place of a fix
+
+| Line | Verdict |
+| --- | --- |
+| Promises: a node that lags forwards a warm function's requests | **Yes.** Such a request can now be lost with a node that it did not enter at. It is on by default from 8 nodes, for speed, and no gain may weaken a promise by default. Put it behind a switch that is off, and restore the sentence |
+| Promises: so does a node that has lost a cut | The product already did this, and the promise now admits it |
+| Promises: `retryable()` is an exception to "at most once" | No, since a program must ask for it. But a deploy that removes the mark [between the question and the retry](retryable.md) lets an unmarked method run again, and no known issue says so |
+| The new lines on limits and security | No. Each describes something that was built |
+
+We kept forwarding from a node that lags as the default. The round's plan asks for just that, with the promise rewritten, since half of the slowest writes had only their entry or handler on the slow machine. The race with a mark that is removed has been closed.

@@ -55,3 +55,16 @@ What merged silently and would have been wrong, besides the three that the revie
 | Weakness | Outcome |
 | --- | --- |
 | The audit record added two puts of the control bucket to each API write, and made `wrangler kv key put` fail while that was down | Writes of data are left out, as a binding's are. For D1 that is any SQL without `CREATE`, `ALTER` or `DROP` as a word. So `DELETE FROM seats` leaves no entry, which is the price: programs use that route for every query |
+| Deleting rows doesn't lower a tenant's count | Open. An index knows only a file's length. Its head would need the number of free pages, which is a change to the packs |
+| One run of certificates stopped at 275 of 301 orders | Not traced, and not run again |
+| Rotation had not met `accept-copy` or backups | [A tester tried both](testing-the-growth.md). A copy from before a rotation can't open newer secrets until it is rotated again |
+
+### What only the tests found
+
+All of these compiled.
+
+- **Limited tokens could do everything.** A token's limits and its audit entry are task-locals, and 0.5.0 answers the API on threads of its own. With no task-local there were no limits, so a read-only token dropped a table. Nine tests failed.
+  They are now carried over. A flag that no signature shows, and whose absence means "allowed", is a poor design. The limits should travel in the `Call`.
+- **Workflows had no quota, and calls to objects were not counted.** Those lines were in files that had been put back whole. A search of all that was left out, for the features' words, found no more.
+- **A loaded Worker's tail got nothing.** Since 0.5.0 a stub from `ctx.exports` is a proxy's, which has no `tail` handler.
+- **A consumer's first batch had no spans.** The glue's own trial batch shares its trace, which was then taken for the node's.
