@@ -10,4 +10,4 @@ While a process's objects all left together, they had been asked before the firs
 **Fix.** The glue doesn't count its own block.
 
 **A wrong guess.** It showed only for sockets that had just been opened, so we first looked at those. They only made the object's first trial fail, which put it behind its neighbour.
-That no longer happens, so the test above may now pass without the fix.
+That no longer happens, so `an_object_with_a_facet_keeps_its_sockets_beside_a_neighbour_that_was_frozen` puts it there with a payment.

@@ -150,6 +150,18 @@ async fn sockets_that_cannot_follow_their_object_close_with_1012() {
     assert_eq!(next(&mut kept).await[0], 1012);
 }
 
+/// Its payment makes it leave after that neighbour.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_with_a_facet_keeps_its_sockets_beside_a_neighbour_that_was_frozen() {
+    let (fleet, app) = start(1).await;
+    let _others = join_all(["/neighbour/seat", "/a/facet"].map(|path| app.websocket(path))).await;
+    let mut kept = app.websocket("/a/kept").await;
+    ask(&mut kept, "pay").await;
+    fleet.deploy(halls(2)).await;
+    assert_eq!(next(&mut kept).await, "paid");
+    assert_eq!(ask(&mut kept, "hello").await["version"], 2);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_socket_that_is_relayed_from_a_service_leaves_old_code() {
     let (fleet, app) = start(1).await;
