@@ -106,6 +106,7 @@ pub struct StartedCall {
     shard: ShardId,
     /// Until it responds, the calls that its object makes are timed as part of it.
     running: Running,
+    is_fetch: bool,
     is_upgrade: bool,
 }
 
@@ -132,7 +133,7 @@ async fn try_to_start(
     first: &Opening,
     began: Instant,
 ) -> Result<Option<StartedCall>, Miss<Failure>> {
-    let key = call.key();
+    let (key, is_fetch) = (call.key(), first.is_fetch());
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
     let knock = Knock { caller, agent: call.caller.as_deref() };
     let mut visit =
@@ -185,7 +186,8 @@ async fn try_to_start(
         visit,
         caller: call.caller.clone(),
         is_nested: call.nested,
-        is_upgrade: first.upgrade().is_some(),
+        is_fetch,
+        is_upgrade: is_fetch && first.upgrade().is_some(),
     }))
 }
 
@@ -230,15 +232,16 @@ impl StartedCall {
         let linger = async {
             responding.notified().await;
             let become_socket = async {
-                tokio::time::sleep(LINGER / 2).await;
-                // What follows an answer at once is only its end.
-                is_lingering.store(!self.is_upgrade, Relaxed);
-                tokio::time::sleep(LINGER / 2).await;
+                tokio::time::sleep(LINGER).await;
+                // A `fetch` is answered only once its body has ended.
+                let mut open = (!self.is_fetch).then(|| visit.lock().keep_open());
                 visit.lock().linger();
+                is_lingering.store(!self.is_fetch, Relaxed);
                 loop {
-                    streaming.notified().await;
-                    let _open = visit.lock().keep_open();
                     while tokio::time::timeout(SILENCE, streaming.notified()).await.is_ok() {}
+                    drop(open);
+                    streaming.notified().await;
+                    open = Some(visit.lock().keep_open());
                 }
             };
             let is_used = || {

@@ -115,6 +115,10 @@ pub struct Opening {
 }
 
 impl Opening {
+    pub fn is_fetch(&self) -> bool {
+        wire::call_of(&self.batch.frames, wire::workerd::HTTP_REQUEST).is_ok()
+    }
+
     /// The question of its `fetch`, if that asks for a WebSocket.
     pub fn upgrade(&self) -> Option<u32> {
         wire::socket::upgrade(&self.batch.frames)

@@ -199,7 +199,7 @@ impl Objects {
     }
 
     /// Waits until none of a tenant's objects has a call or a socket open to code that has been replaced, or can get one.
-    /// That leaves out those whose user has deferred the update.
+    /// That leaves out those whose user has deferred the update, unless an earlier deploy has sent them off.
     pub async fn until_old_code_is_closed(&self, tenant: TenantId) {
         let mut grants = Vec::from_iter(self.node.grants.lock().values().cloned());
         loop {
@@ -209,7 +209,11 @@ impl Objects {
                 grant.reachable_version().is_some_and(|version| {
                     catalog.namespace(class).is_none_or(|class| class.tenant == tenant)
                         && Target::version_of(&catalog, &grant.key) != Some(version)
-                        && !matches!(Target::code_update(&catalog, class), Some(CodeUpdate::Deferred { .. }))
+                        && (grant.is_departing()
+                            || !matches!(
+                                Target::code_update(&catalog, class),
+                                Some(CodeUpdate::Deferred { .. })
+                            ))
                 })
             });
             if grants.is_empty() {

@@ -78,6 +78,10 @@ impl Grant {
         }
     }
 
+    pub fn is_departing(&self) -> bool {
+        self.state.lock().is_departing()
+    }
+
     pub fn add_open_call(&self) -> Arc<()> {
         self.state.lock().open_calls.add()
     }

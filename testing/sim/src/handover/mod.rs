@@ -39,7 +39,7 @@ pub const HAND_OVER_FLAWS: [(&str, &str); 18] = [
     ("old-code-stays", "an object stays in an outdated process for as long as it has work left"),
 ];
 
-const RUN: Duration = Duration::from_secs(45);
+const RUN: Duration = Duration::from_secs(50);
 
 type Check<T = ()> = Result<T, String>;
 
@@ -289,6 +289,7 @@ impl<'a> Run<'a> {
             object.listed_at.is_none_or(|then| then == written),
             "an object ran after its sockets were listed",
         )?;
-        ensure(now < deadline.saturating_add(LONGEST_STALL + WORK_LIMIT), "old code stayed after a deploy")
+        let for_a_trial = if self.time_for_work.is_zero() { Duration::ZERO } else { WORK_LIMIT };
+        ensure(now < deadline.saturating_add(LONGEST_STALL + for_a_trial), "old code stayed after a deploy")
     }
 }

@@ -148,18 +148,29 @@ async fn a_deploy_waits_for_the_close_handler_of_a_client_that_lags() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn work_that_waits_for_a_sockets_reply_outlasts_a_deploy() {
+    assert_eq!(offer_through(lobbies(2)).await, "sold");
+}
+
+/// Its hand-over is forced, as in a move.
+#[tokio::test(flavor = "multi_thread")]
+async fn work_that_waits_for_a_sockets_reply_outlasts_an_immediate_deploy() {
+    let note = offer_through(lobbies(2).immediately()).await;
+    expected_failure("the work was cut", async { assert_eq!(note, "sold", "the work was cut") }).await;
+}
+
+/// Gives the first note that was taken.
+async fn offer_through(next: Script) -> Value {
     let (fleet, app) = start().await;
     let mut socket = app.websocket("/a").await;
     until(&app, "/idle/version", json!(1)).await;
     ask(&mut socket, "offer").await;
     let reply = async {
-        // Its process is being emptied by then.
+        // Its process is retired by then.
         until(&app, "/idle/version", json!(2)).await;
         ask(&mut socket, "agree").await;
     };
-    tokio::join!(fleet.deploy(lobbies(2)), reply);
-    let notes = app.get_when_served("/notes/notes").await.json();
-    assert_eq!(notes[0], "sold");
+    tokio::join!(fleet.deploy(next), reply);
+    app.get_when_served("/notes/notes").await.json().get(0).cloned().unwrap_or_default()
 }
 
 #[tokio::test(flavor = "multi_thread")]

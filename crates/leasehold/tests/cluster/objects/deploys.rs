@@ -132,15 +132,16 @@ async fn a_deleted_class_leaves_the_bucket_though_its_node_dies_at_once() {
 #[tokio::test]
 async fn no_message_after_a_deploy_reaches_old_code() {
     let (cluster, app) = start(2, things(0)).await;
-    for version in 1..=4 {
+    for version in 1..=8 {
         let mut socket = app.websocket(&format!("/{version}/socket")).await;
         assert!(exchange(&mut socket).await.is_some());
         // The object stays on its old code for as long as a call in flight is waited for.
+        let poll_ms = if (2..=4).contains(&version) { 2000 } else { 60_000 };
         let long_poll = async {
-            app.get(&format!("/{version}/slowly/60000")).await;
+            app.get(&format!("/{version}/slowly/{poll_ms}")).await;
             std::future::pending().await
         };
-        let next = if version == 1 { things(version) } else { things(version).immediately() };
+        let next = if version <= 4 { things(version) } else { things(version).immediately() };
         tokio::select! {
             () = long_poll => {}
             _ = cluster.deploy(next.again()) => {}

@@ -39,6 +39,16 @@ export class Desk extends DurableObject {
     return this.#ticks();
   }
 
+  pausing() {
+    this.begun++;
+    const lines = async function* () {
+      yield new Uint8Array(1);
+      await scheduler.wait(1700);
+      yield new Uint8Array(1);
+    };
+    return ReadableStream.from(lines());
+  }
+
   fetch() {
     return new Response(this.#ticks());
   }

@@ -55,6 +55,42 @@ async fn a_call_and_streams_end_on_the_old_code_while_their_neighbour_runs_the_n
     assert_eq!(cuts(&fleet.nodes[0]), 0);
 }
 
+#[tokio::test]
+async fn a_stream_in_a_result_outlasts_a_deploy_in_its_first_pause() {
+    let (fleet, app) = start().await;
+    let deploy = async {
+        until(&app, "a", "begun", 1).await;
+        fleet.deploy(desks(2)).await;
+    };
+    assert_eq!(tokio::join!(call(&app, "/a/pausing"), deploy).0, 2);
+}
+
+#[tokio::test]
+async fn a_deferred_update_does_not_end_the_wait_of_the_deploy_before_it() {
+    let (fleet, app) = start().await;
+    let is_confirmed = Cell::new(false);
+    let first = async {
+        until(&app, "a", "begun", 1).await;
+        fleet.deploy(desks(2)).await;
+        assert!(is_confirmed.get(), "it returned while a call could reach the old code");
+    };
+    let second = async {
+        until(&app, "idle", "version", 2).await;
+        fleet.deploy(deferred(3, 3600.0)).await;
+    };
+    let confirm = async {
+        let mut names = 0..;
+        let is_deployed =
+            async || (call(&app, format!("/{}/state", names.next()?)).await["version"] == 3).then_some(());
+        eventually("the second is in force", is_deployed).await;
+        call(&app, "/clock/ring/500").await;
+        until(&app, "clock", "rung", 1).await;
+        is_confirmed.set(true);
+        call(&app, "/a/confirm").await;
+    };
+    tokio::join!(call(&app, "/a/slow"), first, second, confirm);
+}
+
 /// Each is longer than calls may be held.
 #[tokio::test]
 async fn long_alarms_that_follow_each_other_are_not_cut_while_their_object_is_called() {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use leasehold_testbed::{Launch, Minio};
+use leasehold_testbed::{Launch, Minio, expected_failure};
 use tokio::time::sleep;
 
 use super::{
@@ -105,6 +105,23 @@ async fn a_job_that_keeps_ordering_has_its_last_orders_paid_through_a_slow_bank(
     let app = shops.fleet.deploy(script()).await;
     deploy_over_a_job(&app, "6000/bank", shops.fleet.deploy(script().again())).await;
     eventually("all is paid", async || (call(&app, "/cart/owed").await == 0).then_some(())).await;
+}
+
+/// In a forced hand-over, as in a move, the cart takes the job's orders up to its cut.
+/// A payment takes longer than the two hand-overs may lie apart.
+#[tokio::test]
+async fn a_job_that_keeps_ordering_has_its_last_orders_paid_in_an_immediate_deploy() {
+    let shops = Shops::start().await;
+    let banks = shops.open_bank().await;
+    let script = || shops.script("job", CURRENT).binding(banks.clone());
+    let app = shops.fleet.deploy(script()).await;
+    deploy_over_a_job(&app, "6000/bank", shops.fleet.deploy(script().again().immediately())).await;
+    let owed = call(&app, "/cart/owed").await.as_u64().unwrap();
+    assert!(owed <= 50, "more than its last five seconds' orders are unpaid: {owed}");
+    expected_failure("its last orders are unpaid", async {
+        assert!(owed == 0, "its last orders are unpaid")
+    })
+    .await;
 }
 
 async fn deploy_over_a_job(app: &App, orders: &str, deploy: impl Future) {

@@ -281,6 +281,19 @@ async fn a_deploy_lets_work_finish_that_waits_for_two_of_its_objects_alarms() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
+/// A forced hand-over, as in a move, starts only one more alarm.
+#[tokio::test]
+async fn a_deploy_that_is_immediate_lets_work_finish_that_waits_for_two_alarms() {
+    let shops = Shops::start().await;
+    let script = || shops.script("batches", CURRENT);
+    let app = shops.fleet.deploy(script()).await;
+    order(&app, "batches", "0").await;
+    shops.fleet.deploy(script().again().immediately()).await;
+    let is_paid = state(&app).await["state"] == "paid";
+    assert_eq!(cuts(&shops.fleet.nodes[0]), usize::from(!is_paid));
+    expected_failure("the order is unpaid", async { assert!(is_paid, "the order is unpaid") }).await;
+}
+
 /// Each alarm leaves promised work behind, so the object has some whenever the next is due.
 #[tokio::test]
 async fn a_deploy_cuts_no_work_that_alarms_keep_leaving() {
