@@ -53,7 +53,7 @@ We also tried keeping the files of any departing object that has callers, to spa
 ## Measured
 
 `cargo xtask bench deploy --rate 2800`, with a warm-up of 36 s, on an idle machine of 32 AMD EPYC cores: three nodes of three cores, MinIO, and release builds in turn. One shop has 24 seat maps.
-That gave about 7,000 open objects, and the busiest node used 45 to 57% of its cores, which is less than the 10,000 and 70% that we aimed at. Each cell has both runs. No answer was wrong.
+That gave about 7,000 open objects, and the busiest node used 45 to 57% of its cores, which is less than the 10,000 and 70% that we aimed at. The benchmark's defaults were raised for that afterwards, and have not been run. Each cell has both runs. No answer was wrong.
 
 | | 6313473 | One by one | And keeping files |
 | --- | --- | --- | --- |

@@ -13,10 +13,10 @@ use super::rig::{Contender, checked};
 use super::table::Figure;
 
 pub const NODE_CORES: usize = 3;
-/// It takes about 70% of the shop's owner.
+/// It aims at 70% of the busiest node's cores. The figures say what it took.
 const RATE: f64 = 3700.0;
 const RAMP_SECONDS: u32 = 10;
-/// Carts stay open for their alarms, and there are over 10,000 by then.
+/// Carts stay open for their alarms, and this aims at 10,000 of them.
 const WARM_UP_SECONDS: u64 = 40;
 const MEASURED_SECONDS: usize = 10;
 const JOBS: [&str; 4] = ["payment", "webhook", "alarm", "stream"];
