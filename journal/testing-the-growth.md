@@ -28,8 +28,8 @@ Each find repeated, and passed with its trigger left out. A fix was checked by i
 | A module's cache was put down to work, and half of the visitors got 503 for good | Yes | The rule on heaps was removed, so work that only holds memory can be lost again |
 | A crowd over 900 nested URLs lost two thirds of its `waitUntil` calls | | Fixed |
 | A deploy that adds a `retryable()` mark repeated a call of the old, unmarked method | Yes | Open |
-| A deploy cut an RPC's stream in its first pause | | See [Objects that leave one by one](leaving-one-by-one.md) |
-| A deploy returned with old code serving, once a deferred deploy followed it. A tenant's other changes wait out a deploy | Yes | The same |
+| A deploy cut an RPC's stream in its first pause | | Fixed |
+| A deploy returned with old code serving, once a deferred deploy followed it. A tenant's other changes wait out a deploy | Yes | The first is fixed, but for a deploy that follows within 3 s. The wait is open |
 | A MySQL session that changed its connection lost an early savepoint, and gave 0 for some spellings of a question about its last statement | Yes | Fixed, but for `LASTVAL` two statements later |
 | R2's rules were accepted in mid-upgrade. An older leader dropped their hosts for good | | Fixed. They had no gate on the format, so changing every gate had not found them |
 | Taking `preview_urls` out of a config left old versions public | | Fixed |
@@ -37,7 +37,7 @@ Each find repeated, and passed with its trigger left out. A fix was checked by i
 | A failed request lacks its objects' lines if it came in at another node | | Open |
 | `tenant move` lifts a quota for about 20 s | | Open |
 
-Six of the fourteen were made by the fixes themselves, and none of those had failed an author's own tests.
+Seven of the fourteen were made by the changes themselves, and none of those had failed an author's own tests.
 
 ## Seen once, and not traced
 
