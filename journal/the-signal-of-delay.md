@@ -52,6 +52,26 @@ Calls to a busy object wait in the node, and its process has only a batch of 30 
 
 Nothing that is stored, and no invariant: it only chooses among nodes, and when a request starts. A wrong reading costs time. The report has a new field, which an older leader ignores. An older node has none, and counts as prompt.
 
+## The door
+
+Turns were scarce while under 7% of the cores were idle and the node used a tenth of them. They now are while the delay for cores is over the target, and both of those rules are gone. It is the reading and not the latch, so that turns grow again as soon as cores fall idle.
+
+**The aim was 90% of the peak at twice the capacity, and health 5 s later. Neither is met, and no gain is shown.** Two nodes of one core each ran one ticket shop on MinIO in memory, on a machine with other work. The peak is that of 128 clients that wait for their answers.
+The load then went from 40% and 75% of it to 200% for 25 s, and back to 40%. Clients retried for 15 s, and no answer was wrong. The builds took turns, and differ in much besides the door.
+
+| | 6313473 | By delay |
+| --- | --- | --- |
+| Peak, answers a second | 1,644; 1,639 | 1,297; 1,766 |
+| At twice that, % of the peak | 46; 87 | 81; 75 |
+| From 5 to 10 s afterwards: write p50, ms | 4,653; 109 | 137; 3,604 |
+| Write p99, s | 11.1; 8.7 | 8.3; 10.1 |
+| The median delay for cores at 40%, 75% and 200%, ms | | 3, 9 and 13; 4, 9 and 13 |
+
+On one core the delay hardly divides three quarters full from overloaded, since the door's own limit keeps it down. A tenth of the readings at 200% were under about 9 ms, so the turns waver. We have not tried a second, lower bar for their growth.
+We guess that the slow recovery is the refused clients' return, since `Retry-After` spreads them over many seconds. We did not trace it.
+
+The tenfold spike of `faults::overload` kept 85% of its peak, in one run.
+
 ## The leader
 
 A node is *delayed* if its delay is high and over twice its region's median, and that median is not high. It is then given no shards for balance, filling, relief or a crowd, and is the last choice as an heir.
