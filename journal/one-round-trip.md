@@ -113,6 +113,39 @@ We think that the 5.6 ms on 100 machines was partly the gap between puts, which 
 The simulation showed the same: a fleet at rest asked the store 55 times a second, where 50 are allowed and 6313473 asks 48. Half of the excess was the reading of objections beside each listing, which is why only near stores have that.
 With one wasted listing in 16 puts it is 49.
 
+## The form that was kept
+
+The same rig, after 18 s of warm-up, on another such machine. The build also has all else that had changed since 6313473, which cost its nodes 6 to 12% more CPU, so each step is also switched off by itself.
+No answer was wrong, and no request gave up. Each figure is one run.
+
+| Store, requests a second | Build | Write p50/p99 | Save | Puts | Listings | Gets that check |
+| --- | --- | --- | --- | --- | --- | --- |
+| Standard's delays, 1,200 | 6313473 | 72/111 | 65 | 164 | 69 | 295 |
+| | New | **47/88; 46/84** | 41; 40 | 234; 230 | 183; 186 | 100; 94 |
+| MinIO in memory, 1,200 | 6313473 | 14/23 | 7.1 | 211 | 0 | 466 |
+| | New | 13/24 | 6.5 | 217 | 226 | 69 |
+| | With the tick | 13/23 | 6.3 | 214 | 222 | 66 |
+| | With no note written to disk | 13/22 | 6.1 | 217 | 225 | 69 |
+| Erasure-coded MinIO, 900 | 6313473 | 20/203; 29/500 | 30; 71 | 216; 202 | 6; 9 | 485; 468 |
+| | New | **23/193; 42/324** | 28; 52 | 237; 223 | 217; 175 | 106; 116 |
+| | With trims in one request | 36/438 | 74 | 246 | 189 | 144 |
+| | With no listings | 34/252 | 42 | 249 | 0 | 586 |
+| | With `--puts-per-second 100` | 21/139 | 23 | 128 | 132 | 76 |
+| One shop on three nodes, Standard's delays, 1,500 | 6313473 | 85/168 | | | | |
+| | New | 57/129 | | | | |
+
+- **The aim of 100 ms is met on Standard's delays,** for two fifths more puts, since the gap between them shrinks with the save.
+- **It is missed on erasure.** Two runs of one build differ as much as the builds do, so we can't say that listings or gradual trims gain anything there. Two clusters shared the one disk.
+- On a MinIO in memory, a put with its checks fell from 3.8 ms to 2.9, and a write by 1 ms at most. Those scribes had spent their budgets, so they kept the beat.
+- The note's disk writes cost no more than runs differ by.
+- We did not check whether that one shop had been split. Nothing was done for a split shop's second put, but to shorten both.
+
+**What stands in the way on erasure** is the store's CPU. A slot costs it a put, a listing and a delete, which is about 8 ms, and it used 1.9 to 2.3 of its 3 cores with as many threads waiting.
+Half the puts gave the best tail and no worse a median. So the rule that sends fewer puts when they slow each other is too weak. We guess that the other scribe's puts slow a lone put too, and then the store looks far and not full.
+Even with half the puts, six batches a second were overdue, and we did not find out why. Folds are the next suspect.
+
+Not built: a second scribe that puts only every 20 ms or so on a quick store, where it serves only to hide the first one's faults. That would save a quarter of the puts.
+
 ## Reads
 
 A read waits for what its process has [heard of](one-put.md). A process has one isolate, so that is just what the read can have heard of, and we changed nothing.
