@@ -146,6 +146,11 @@ Even with half the puts, six batches a second were overdue, and we did not find 
 
 Not built: a second scribe that puts only every 20 ms or so on a quick store, where it serves only to hide the first one's faults. That would save a quarter of the puts.
 
+## Swaps
+
+The simulation's swaps pass with both forms, and still catch their broken variants. `sight_tests.rs` has an empty store or a young copy visit at each of 24 requests, for seven lengths.
+A model tester ran 14 kinds of swap on real processes with the form that was kept, and recorded what clients got. None of 33,855 writes was lost.
+
 ## Reads
 
 A read waits for what its process has [heard of](one-put.md). A process has one isolate, so that is just what the read can have heard of, and we changed nothing.
