@@ -4,7 +4,7 @@ import { connect } from "cloudflare:sockets";
 import { DurableObject } from "cloudflare:workers";
 
 const bytes = (text) => new TextEncoder().encode(text);
-let [spinning, hasEnded] = [false, false];
+let [spinners, spinning, hasEnded] = [0, false, false];
 
 export class Sender extends DurableObject {
   // The commit takes long enough for a node to act on bytes that are sent ahead of it.
@@ -52,6 +52,7 @@ export class Sender extends DurableObject {
 
   // Each keeps a timer due while the others compute, so the process is never idle.
   async spin() {
+    for (spinners++; spinners < 3; ) await scheduler.wait(1);
     for (spinning = true; !hasEnded; await scheduler.wait(1)) {
       for (let step = 0; step < 5e6; step++) this.sum = step;
     }

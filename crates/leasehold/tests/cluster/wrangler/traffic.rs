@@ -169,7 +169,8 @@ async fn tail_hears_objects_and_resets_none(project: Project) {
         (heard_since.get_or_insert_with(Instant::now).elapsed() > Duration::from_secs(2)).then_some(())
     })
     .await;
-    let shows_calls = ["rpcMethod", "http://seats/7"].iter().all(|part| printed.contains(part));
+    let shows_calls =
+        ["rpcMethod", "http://seats/7", "\"status\"", "\"row\": 7"].iter().all(|part| printed.contains(part));
     leasehold_testbed::expected_failure("names no call", async {
         assert!(shows_calls, "the tail names no call")
     })

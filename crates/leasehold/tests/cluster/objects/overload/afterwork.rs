@@ -80,7 +80,7 @@ async fn a_crowd_whose_work_only_waits_is_kept_at_the_door() {
 
 /// Orders leave more calls than their object can serve, and each then waits for its callback, whose path begins alike.
 const SHOP: &str = "import { DurableObject, WorkerEntrypoint } from 'cloudflare:workers';
-    const ROWS = 'WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < 20000) SELECT count(*) FROM c';
+    const ROWS = 'WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < 50000) SELECT count(*) FROM c';
     export class Ledger extends DurableObject {
         book() { this.ctx.storage.sql.exec(ROWS).one(); }
         async slowly() { await scheduler.wait(3000); }
