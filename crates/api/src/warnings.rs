@@ -15,7 +15,7 @@ use leasehold_model::json::from_javascript;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde_ignored::Path;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::{Api, auth::Call, functions::ignored};
 
@@ -39,10 +39,6 @@ fn is_harmless(path: &str, value: &Value) -> bool {
         "package_dependencies" => true,
         "operationName" => true,
         "strategy" => value == "percentage",
-        // The second is what Wrangler sends for a config that says nothing.
-        "code_update_strategy" => {
-            value["mode"] == "immediate" || *value == json!({ "mode": "deferred", "max_delay": 300 })
-        }
         _ => match value {
             Value::Null | Value::Bool(false) => true,
             Value::Array(items) => items.is_empty(),
@@ -142,6 +138,7 @@ pub async fn gather(State(api): State<Api>, request: Request, next: Next) -> Res
 #[cfg(test)]
 mod tests {
     use serde::Deserialize;
+    use serde_json::json;
 
     use super::*;
 

@@ -37,6 +37,8 @@ use crate::{
 /// A call that is still open this long after its answer began is a stream or a WebSocket. It no
 /// longer counts as in flight, and a move doesn't wait for it.
 const LINGER: Duration = Duration::from_millis(500);
+/// A stream or a stub that came with an RPC's result is taken to be in use until it has sent nothing for this long.
+const SILENCE: Duration = Duration::from_secs(2);
 
 /// Serves the calls of one peer.
 pub async fn serve(node: Arc<CallsNode>, stream: impl AsyncRead + AsyncWrite) {
@@ -95,6 +97,7 @@ pub struct StartedCall {
     pub object: Line,
     caller: Option<Arc<Agent>>,
     is_nested: bool,
+    is_upgrade: bool,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -166,6 +169,7 @@ async fn try_to_start(
         visit,
         caller: call.caller.clone(),
         is_nested: call.nested,
+        is_upgrade: first.upgrade().is_some(),
     }))
 }
 
@@ -187,21 +191,36 @@ impl StartedCall {
         let callee = self.caller.as_ref().map(|_| self.visit.agent().clone());
         let await_callee = |due| callee.as_ref().map(|callee| callee.await_until(due));
         let (cut, visit, responding) = (self.visit.cut(), Mutex::new(self.visit), Notify::new());
-        let has_sent = AtomicBool::new(false);
+        let (has_sent, is_lingering, streaming) =
+            (AtomicBool::new(false), AtomicBool::new(false), Notify::new());
         let note = |progress| {
             has_sent.store(true, Relaxed);
             if progress >= Progress::Responding {
                 responding.notify_one();
             }
             if progress == Progress::Answered {
-                visit.lock().idle();
+                let mut visit = visit.lock();
+                visit.idle();
+                if self.is_upgrade {
+                    visit.linger();
+                }
+            } else if is_lingering.load(Relaxed) {
+                streaming.notify_one();
             }
         };
         let linger = async {
             responding.notified().await;
             let become_socket = async {
-                tokio::time::sleep(LINGER).await;
+                tokio::time::sleep(LINGER / 2).await;
+                // What follows an answer at once is only its end.
+                is_lingering.store(!self.is_upgrade, Relaxed);
+                tokio::time::sleep(LINGER / 2).await;
                 visit.lock().linger();
+                loop {
+                    streaming.notified().await;
+                    let _open = visit.lock().keep_open();
+                    while tokio::time::timeout(SILENCE, streaming.notified()).await.is_ok() {}
+                }
             };
             let is_used = || {
                 let is_awaited = self.caller.as_ref().is_some_and(|caller| caller.due().is_some());
@@ -213,8 +232,7 @@ impl StartedCall {
                     visit.lock().end_promise();
                 }
             };
-            tokio::join!(become_socket, end_promise);
-            std::future::pending().await
+            tokio::join!(become_socket, end_promise).0
         };
         tokio::select! {
             biased;

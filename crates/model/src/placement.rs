@@ -106,6 +106,11 @@ impl ObjectKey {
         let within = (hash % u64::from(GroupId::SHARDS)) as u32;
         ShardId(u32::from(group.0) * GroupId::SHARDS + within)
     }
+
+    /// A number from 0 to 1 that picks its version in a gradual deployment. Like its shard, it must never change.
+    pub fn draw(&self) -> f64 {
+        xxh3_64_with_seed(&self.id.0, xxh3_64_with_seed(&self.namespace.0, 1)) as f64 / u64::MAX as f64
+    }
 }
 
 impl fmt::Display for ObjectKey {

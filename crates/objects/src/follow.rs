@@ -3,17 +3,20 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use futures::{StreamExt, stream};
-use leasehold_model::{GroupId, Kind, NamespaceId, Shares, catalog::Catalog};
+use futures::{StreamExt, future::join_all, stream};
+use leasehold_model::{
+    GroupId, Kind, NamespaceId, Shares,
+    catalog::{Catalog, CodeUpdate},
+};
 use leasehold_runtime::Order;
 use leasehold_storage::{DueAlarm, Storage};
 use metrics::counter;
 use tokio::time::{sleep, timeout};
 
-use crate::{Knock, Visit, objects::ObjectsNode, room, target::Target};
+use crate::{Knock, Visit, handover::WORK_PATIENCE, host::Host, objects::ObjectsNode, room, target::Target};
 
 const MAX_WAKING: u64 = 320;
 /// A wake-up that takes longer goes on, but gives up its turn. Otherwise one function with a stuck
@@ -25,6 +28,9 @@ const RUN_PAUSE: Duration = Duration::from_millis(50);
 /// A group can have hundreds of functions, and each process takes memory and a moment of CPU.
 const MAX_WARMED: usize = 128;
 const MAX_WARMING: usize = 4;
+/// Objects are sent off to a process that takes longer to start, and their calls wait for it.
+const WARM_UP: Duration = Duration::from_secs(3);
+const DEFERRED_CHECK: Duration = Duration::from_millis(500);
 
 pub async fn follow(node: Arc<ObjectsNode>) {
     tokio::join!(
@@ -38,39 +44,59 @@ pub async fn follow(node: Arc<ObjectsNode>) {
     );
 }
 
-/// Calls check the version themselves. This stops old code that no call reaches: its alarms,
-/// timers and sockets.
-async fn deploys(node: &ObjectsNode) {
+/// Sends objects off from code that is no longer theirs.
+async fn deploys(node: &Arc<ObjectsNode>) {
     let mut catalogs = node.member.watch_catalog();
     let mut before = catalogs.borrow_and_update().clone();
     while catalogs.changed().await.is_ok() {
         let catalog = catalogs.borrow_and_update().clone();
-        let mut transferred = BTreeSet::new();
-        for host in node.hosts.all() {
-            let namespaces = host.version.classes.values().map(|class| class.namespace);
-            let lost: Vec<_> =
-                namespaces.filter(|id| Target::version_of(&catalog, *id) != Some(host.version.id)).collect();
-            // The process may be newer than this catalog, which is then about to be replaced.
-            let outdated =
-                lost.len() == host.version.classes.len() && !catalogs.has_changed().unwrap_or(false);
-            let newly = |id: &_| !outdated && Target::version_of(&before, *id) == Some(host.version.id);
-            transferred.extend(lost.into_iter().filter(newly));
-            if outdated {
-                host.runner.retire();
-            }
-        }
-        if !transferred.is_empty() {
-            let grants: Vec<_> = node.grants.lock().values().cloned().collect();
-            for grant in grants.iter().filter(|grant| transferred.contains(&grant.key.namespace)) {
-                grant.leave_if(|host| {
-                    Target::version_of(&catalog, grant.key.namespace) != Some(host.version.id)
-                });
+        let (tenants, now) = (BTreeSet::from_iter(catalog.tenants_changed_since(&before)), Instant::now());
+        for host in node.hosts.all().into_iter().filter(|host| tenants.contains(&host.version.tenant)) {
+            let is_current =
+                |class| Target::all_of(&catalog, class).map(|it| it.version).eq([host.version.id]);
+            if !host.classes().all(is_current) {
+                tokio::spawn(send_off(node.clone(), host, now));
             }
         }
         if let Some(storage) = node.member.storage().borrow().clone() {
             forget_deleted(&storage, &before, &catalog);
         }
         before = catalog;
+    }
+}
+
+/// The objects serve on while their next process starts, and for as long as their user has deferred the update.
+async fn send_off(node: Arc<ObjectsNode>, host: Arc<Host>, since: Instant) {
+    let first = node.member.catalog();
+    if host.runner.instances() > 0 {
+        let targets = host.classes().flat_map(|class| Target::all_of(&first, class));
+        _ = timeout(WARM_UP, join_all(targets.map(|target| warm(&node, &host.storage, target)))).await;
+    }
+    loop {
+        let (catalog, mut is_any_deferred) = (node.member.catalog(), false);
+        for grant in host.drained().map(|intake| intake.granted()).unwrap_or_default() {
+            if Target::version_of(&catalog, &grant.key) == Some(host.version.id) {
+                continue;
+            }
+            let (time, is_deferred) = match Target::code_update(&first, grant.key.namespace) {
+                None => (WORK_PATIENCE, false),
+                Some(CodeUpdate::Immediate) => (Duration::ZERO, false),
+                Some(CodeUpdate::Deferred { most_ms }) => (Duration::from_millis(most_ms.into()), true),
+            };
+            if is_deferred && since.elapsed() < time && host.intake().is_running(&grant.key) {
+                is_any_deferred = true;
+            } else {
+                grant.send_off(&host, since + time);
+            }
+        }
+        if !is_any_deferred && host.is_outdated(&catalog) {
+            host.runner.retire();
+        }
+        // A later deploy that is in more of a hurry has a task of its own, and retires the process.
+        if !is_any_deferred || host.runner.is_retired() {
+            return;
+        }
+        sleep(DEFERRED_CHECK).await;
     }
 }
 
@@ -116,7 +142,7 @@ async fn alarms(node: &Arc<ObjectsNode>) {
 }
 
 async fn wake_in_turn(node: Arc<ObjectsNode>, turns: &Shares, alarm: DueAlarm) {
-    let target = Target::of(&node.member.catalog(), alarm.key.namespace).map(|it| (it.tenant.id, it.version));
+    let target = Target::of_object(&node.member.catalog(), &alarm.key).map(|it| (it.tenant.id, it.version));
     let Ok((tenant, version)) = target else { return };
     let _turn = turns.wait(tenant, 1).await;
     let mut waking = tokio::spawn(wake(node.clone(), alarm));
@@ -160,7 +186,7 @@ async fn with_each_storage<F: Future<Output = ()>>(node: &ObjectsNode, work: imp
 /// workerd runs and retries alarms itself, but knows of a restored one only after a first call.
 /// Storage offers the alarm again until it has run, so a failure here needs no retry. Gives the visit that woke it.
 async fn wake(node: Arc<ObjectsNode>, DueAlarm { shard, key, at_ms }: DueAlarm) -> Option<Visit> {
-    let version = Target::version_of(&node.member.catalog(), key.namespace);
+    let version = Target::version_of(&node.member.catalog(), &key);
     if version.is_some_and(|version| node.suspects.is_pausing(&key, version, at_ms)) {
         return None;
     }
@@ -198,7 +224,7 @@ pub async fn warm_groups(node: &ObjectsNode, groups: &BTreeSet<GroupId>) {
     let targets: Vec<_> = (catalog.tenants().filter(|tenant| groups.contains(&tenant.group)))
         .flat_map(|tenant| catalog.namespaces_of(tenant.id))
         .filter(|it| it.detail.resource().is_none_or(|it| (node.service_code)(it.kind).is_some()))
-        .filter_map(|namespace| Target::of(&catalog, namespace.id).ok())
+        .flat_map(|namespace| Target::all_of(&catalog, namespace.id))
         .filter(|target| versions.insert(target.version))
         .take(MAX_WARMED)
         .collect();

@@ -13,40 +13,45 @@ use std::{
             Ordering::{Relaxed, SeqCst},
         },
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use leasehold_capture::{Doorbell, LOST_TURN, Ring};
-use leasehold_model::{catalog::Tenant, version::Version};
+use leasehold_model::{
+    NamespaceId,
+    catalog::{Catalog, Tenant},
+    version::Version,
+};
 use leasehold_runtime::{Closed, HostStart, ObjectHost, Order, Process, Runner};
 use leasehold_storage::{JointGate, Storage};
 use metrics::{counter, gauge};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{Notify, SetOnce},
-    time::{sleep, sleep_until, timeout},
+    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Caller, Refusal,
     gate::ProcessGate,
-    grant::Trial,
+    grant::Hearing,
     guests::Crowd,
-    handover::{Remaining, Retirement, Step},
     hosts::{Folder, Hosts},
     intake::{Breach, Intake},
     library,
     orders::Orders,
     pace::Pace,
     suspects::Fault,
+    target::Target,
 };
 
 /// How long the ring is left to the gates after the doorbell has been answered. They drain it
 /// anyway, so a busy process is spared a system call for each commit.
 const DOORBELL_REST: Duration = Duration::from_millis(4);
-/// A process that doesn't say this soon whether its objects have work is left to their hand-overs, which can tell if it is stuck.
+/// A retired process that doesn't say this soon whether an alarm is running is taken to have none.
 const ASK_PATIENCE: Duration = Duration::from_millis(500);
+const RETIRED_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Host {
     pub runner: Arc<Runner>,
@@ -60,9 +65,9 @@ pub struct Host {
     pub calls: Arc<AtomicUsize>,
     /// That of calls from outside.
     pub pace: Arc<Pace>,
-    /// Each object that may still be given an awaited call holds it once more.
-    pub ajar: Arc<()>,
-    pub trial: Trial,
+    /// Each object that may still have a call or work here holds it once more.
+    pub in_use: Arc<()>,
+    pub hearing: Hearing,
     /// Each object whose files are worth keeping holds it once more, until they are closed. So does one with guests to list.
     pub files_to_keep: Arc<()>,
     pub crowd: Crowd,
@@ -72,8 +77,6 @@ pub struct Host {
     pub fault: OnceLock<Fault>,
     intake: Mutex<Intake>,
     process: SetOnce<Result<Process, Refusal>>,
-    /// It is retired, and goes on only for its objects' work or for files. Its objects must leave one by one.
-    emptying: CancellationToken,
     ended: CancellationToken,
 }
 
@@ -100,14 +103,13 @@ impl Host {
             orders: Orders::default(),
             calls: Arc::default(),
             pace: Pace::new(Caller::Outside),
-            ajar: Arc::default(),
-            trial: Trial::default(),
+            in_use: Arc::default(),
+            hearing: Hearing::default(),
             files_to_keep: Arc::default(),
             crowd: Crowd::default(),
             unsettled_objects: AtomicUsize::new(0),
             fault: OnceLock::new(),
             process: SetOnce::new(),
-            emptying: CancellationToken::new(),
             ended: CancellationToken::new(),
         });
         let settings =
@@ -236,27 +238,15 @@ impl Host {
         }
     }
 
-    /// Carries out its [`Retirement`], and returns when it is to end.
+    /// Returns once it is no longer wanted, and its end would lose nothing. That hands all its idle objects over at once.
     async fn run_until_retired(&self) {
         self.runner.winding_down().await;
-        let mut retirement = Retirement::new(Instant::now());
-        loop {
-            let remaining = Remaining {
-                afterwork: self.runner.may_have_afterwork(),
-                calls: self.calls.load(Relaxed) > 0,
-                files_to_keep: Arc::strong_count(&self.files_to_keep) > 1,
-            };
-            match retirement.next(Instant::now(), self.runner.is_retired(), remaining) {
-                Step::Wait(until) => sleep_until(until.into()).await,
-                Step::Retire => self.runner.retire(),
-                Step::Empty => self.emptying.cancel(),
-                Step::End if timeout(ASK_PATIENCE, self.has_work()).await == Ok(false) => return,
-                // Each object then waits for its own work.
-                Step::End => {
-                    self.emptying.cancel();
-                    sleep(ASK_PATIENCE / 4).await;
-                }
-            }
+        self.runner.retire();
+        while [&self.in_use, &self.files_to_keep].iter().any(|holders| Arc::strong_count(holders) > 1)
+            || self.runner.may_have_afterwork()
+            || timeout(ASK_PATIENCE, self.has_ringing_object()).await == Ok(true)
+        {
+            sleep(RETIRED_PAUSE).await;
         }
     }
 
@@ -275,8 +265,16 @@ impl Host {
         self.unsettled_objects.load(SeqCst) == 0
     }
 
-    pub async fn emptying(&self) {
-        self.emptying.cancelled().await;
+    pub fn classes(&self) -> impl Iterator<Item = NamespaceId> {
+        self.version.classes.values().map(|class| class.namespace)
+    }
+
+    /// Whether no object should run its code.
+    pub fn is_outdated(&self, catalog: &Catalog) -> bool {
+        !self
+            .classes()
+            .flat_map(|class| Target::all_of(catalog, class))
+            .any(|it| it.version == self.version.id)
     }
 
     /// The intake, holding everything that the process published before this call.

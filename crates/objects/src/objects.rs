@@ -15,7 +15,9 @@ use futures::{
 };
 use leasehold_member::Member;
 use leasehold_model::{
-    GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId, catalog::Namespace, version::Version,
+    GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId,
+    catalog::{CodeUpdate, Namespace},
+    version::Version,
 };
 use leasehold_runtime::{Agent, Mark, ProcessId, Runtimes};
 use metrics::counter;
@@ -197,6 +199,7 @@ impl Objects {
     }
 
     /// Waits until none of a tenant's objects has a call or a socket open to code that has been replaced, or can get one.
+    /// That leaves out those whose user has deferred the update.
     pub async fn until_old_code_is_closed(&self, tenant: TenantId) {
         let mut grants = Vec::from_iter(self.node.grants.lock().values().cloned());
         loop {
@@ -205,7 +208,8 @@ impl Objects {
                 let class = grant.key.namespace;
                 grant.reachable_version().is_some_and(|version| {
                     catalog.namespace(class).is_none_or(|class| class.tenant == tenant)
-                        && Target::version_of(&catalog, class) != Some(version)
+                        && Target::version_of(&catalog, &grant.key) != Some(version)
+                        && !matches!(Target::code_update(&catalog, class), Some(CodeUpdate::Deferred { .. }))
                 })
             });
             if grants.is_empty() {
@@ -264,7 +268,7 @@ impl ObjectsNode {
         name: Option<&str>,
         knock: Knock<'_>,
     ) -> Result<Visit, Refusal> {
-        let version = || Target::version_of(&self.member.catalog(), key.namespace);
+        let version = || Target::version_of(&self.member.catalog(), &key);
         // An alarm is among the openings only for its turn, which this may outlast.
         let is_for_alarm = name.is_none() && self.openings.alarms.lock().contains(&key);
         if self.member.catalog().namespace(key.namespace).is_none() {

@@ -31,9 +31,9 @@ pub enum Order {
     Abort(ObjectKey),
     /// Fails with the kind of work that the object has pending, if it may have any. It wakes no object.
     Look(Look),
-    /// Until the object is revoked, its alarms fail without running, and so are left for its next process. After this long it
+    /// Until the object is revoked, its alarms don't run, and so are left for its next process. After this long, if ever, it
     /// may start one more, if it still has promised work.
-    StopAlarms(ObjectKey, Duration),
+    StopAlarms(ObjectKey, Option<Duration>),
     /// Takes that back.
     ResumeAlarms(ObjectKey),
     /// Fails with the milliseconds for which its alarm has been running, if it is, and still counts as promised work.
@@ -59,7 +59,7 @@ pub enum Order {
 impl Order {
     /// As the glue reads it.
     pub fn encode(&self) -> Value {
-        let with_time = |order, ObjectKey { namespace, id, .. }: &ObjectKey, time: Duration| json!({ "do": order, "namespace": namespace, "id": id, "ms": time.as_millis() });
+        let with_time = |order, ObjectKey { namespace, id, .. }: &ObjectKey, time: Option<Duration>| json!({ "do": order, "namespace": namespace, "id": id, "ms": time.map(|time| time.as_millis()) });
         let about_sockets = |verb, key: &ObjectKey, sockets: Value| json!({ "do": verb, "namespace": key.namespace, "id": key.id, "sockets": sockets });
         let (verb, key, name) = match self {
             Self::Begin => return json!({ "do": "begin" }),
@@ -69,7 +69,7 @@ impl Order {
                 let failed = json!({ "time": alarm_ms, "count": failures });
                 return json!({ "do": "count", "namespace": namespace, "id": id, "failed": failed });
             }
-            Self::PauseAlarms(key, time) => return with_time("pause", key, *time),
+            Self::PauseAlarms(key, time) => return with_time("pause", key, Some(*time)),
             Self::StopAlarms(key, time) => return with_time("leaving", key, *time),
             Self::Look(look) => return look.encode("look"),
             Self::MayStay(look) => return look.encode("stay"),

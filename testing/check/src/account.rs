@@ -144,6 +144,11 @@ impl Script {
         self
     }
 
+    /// With the strategy by which no object serves on for its work.
+    pub fn immediately(self) -> Self {
+        self.set("code_update_strategy", json!({"mode": "immediate"}))
+    }
+
     /// The script as a later deploy sends it: its classes exist, so it has no migration.
     pub fn again(mut self) -> Self {
         self.metadata.as_object_mut().map(|fields| fields.remove("migrations"));

@@ -10,7 +10,12 @@ use leasehold_model::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{bindings::is_dangling, classes, release::annotate};
+use super::{
+    bindings::is_dangling,
+    classes,
+    code_update::{self, Strategy},
+    release::annotate,
+};
 use crate::{
     auth::Call,
     envelope::{ApiError, Json, Reply, Result, ensure, ok, time, uuid},
@@ -23,6 +28,7 @@ pub struct NewDeployment {
     versions: Vec<Share>,
     #[serde(default)]
     annotations: Annotations,
+    code_update_strategy: Option<Strategy>,
 }
 
 #[derive(Deserialize)]
@@ -55,9 +61,9 @@ pub async fn create(call: Call, Json(mut new): Json<NewDeployment>) -> Reply {
     ensure(whole && new.versions.len() <= 2, || {
         ApiError::refused(10210, "a deployment has one or two versions, whose percentages add up to 100")
     })?;
-    // Objects, consumers and cron triggers run the first, so that is the one with most traffic.
+    // Consumers and cron triggers run the first, so that is the one with most traffic.
     new.versions.sort_by(|a, b| b.percentage.total_cmp(&a.percentage));
-    let (call, new) = (&call, &new);
+    let (call, new, code_update) = (&call, &new, code_update::read(&call, new.code_update_strategy)?);
     let deployment = call.change(call.tenant.id, |mut draft| async move {
         let function = draft.function(call.param("function"))?;
         let mut history = History::clone(&*call.history(&function).await?);
@@ -79,7 +85,7 @@ pub async fn create(call: Call, Json(mut new): Json<NewDeployment>) -> Reply {
         let deployment =
             Deployment { id: call.env.random_bytes(), created_ms: draft.now_ms, versions, annotations };
         history.deployments.insert(0, deployment.clone());
-        call.put_history(&mut draft, function, history).await?;
+        call.put_history(&mut draft, Function { code_update, ..function }, history).await?;
         Ok((draft, deployment))
     });
     let deployment = deployment.await?;

@@ -2,6 +2,7 @@
 
 pub mod bindings;
 pub mod classes;
+mod code_update;
 mod deployments;
 mod describe;
 mod dispatched;

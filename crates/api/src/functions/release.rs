@@ -10,7 +10,7 @@ use std::{
 use leasehold_assets::Upload;
 use leasehold_model::{
     Format, FunctionId, VersionId,
-    catalog::Function,
+    catalog::{CodeUpdate, Function},
     dispatch,
     version::{self, Code, Version},
 };
@@ -53,6 +53,7 @@ pub struct Program {
     pub cpu_ms: Option<u32>,
     pub migrations: Option<Migrations>,
     pub exports: classes::Exports,
+    pub code_update: Option<CodeUpdate>,
     /// It belongs to the function, and so changes only with a deploy.
     pub observability: super::ignored::Observability,
     pub source_maps: Option<bytes::Bytes>,
@@ -113,6 +114,7 @@ pub async fn release(call: &Call, recipe: Recipe, turn: OwnedSemaphorePermit) ->
         };
         history.versions.insert(0, summary(&version, &history, recipe, exports));
         if recipe.deploy {
+            function.code_update = recipe.program.as_ref().and_then(|program| program.code_update);
             if let Some(program) = &recipe.program {
                 program.observability.apply(&mut function);
             }

@@ -15,6 +15,7 @@ use serde_json::{Value, json, value::RawValue};
 use super::{
     bindings::{self, Keep},
     classes::{Exports, Migrations},
+    code_update::{self, Strategy},
     describe, ignored,
     release::{self, Files, Program, Recipe, Released},
 };
@@ -53,6 +54,7 @@ struct Metadata {
     keep_bindings: Option<BTreeSet<String>>,
     migrations: Option<Migrations>,
     exports: Exports,
+    code_update_strategy: Option<Strategy>,
     assets: Option<AssetsMetadata>,
     keep_assets: bool,
     limits: Option<Limits>,
@@ -180,6 +182,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
         None => Files::None,
     };
     let observability = metadata.observability.unwrap_or_default().possible(call);
+    let code_update = code_update::read(call, metadata.code_update_strategy)?;
     let warning = ignored::upload_warning(call, &bindings, of_assets);
     annotations.extend(warning.map(|text| (ignored::ANNOTATION.into(), text)));
     Ok(Recipe {
@@ -190,6 +193,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
             cpu_ms: metadata.limits.and_then(|limits| limits.cpu_ms),
             migrations: metadata.migrations,
             exports: metadata.exports,
+            code_update,
             observability,
             source_maps,
         }),

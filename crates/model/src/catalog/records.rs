@@ -84,9 +84,12 @@ pub struct Function {
     pub id: FunctionId,
     pub tenant: TenantId,
     pub name: String,
-    /// The versions that serve, each with its share of requests in percent. Objects, queue
+    /// The versions that serve, each with its share of requests and objects in percent. Queue
     /// consumers and cron triggers run the first. Empty until the first deployment.
     pub deployment: Vec<(VersionId, f64)>,
+    /// How its last deployment reaches the objects that are running, if its user has said. From format 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code_update: Option<CodeUpdate>,
     pub crons: Vec<String>,
     /// Whether it answers at `<function>.<tenant>.<base domain>`: Wrangler's `workers_dev`.
     pub subdomain: bool,
@@ -105,6 +108,15 @@ pub struct Function {
     pub traced_share: Option<f64>,
 }
 
+/// Wrangler's `code_update_strategy`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CodeUpdate {
+    /// No object serves on for the sake of its work.
+    Immediate,
+    /// An object keeps its code until it sleeps, for up to this long, and the deploy doesn't wait for it.
+    Deferred { most_ms: u32 },
+}
+
 impl Function {
     /// A function with nothing deployed.
     pub fn new(id: FunctionId, tenant: TenantId, name: impl Into<String>) -> Self {
@@ -113,6 +125,7 @@ impl Function {
             tenant,
             name: name.into(),
             deployment: Vec::new(),
+            code_update: None,
             crons: Vec::new(),
             subdomain: true,
             previews: None,

@@ -22,14 +22,14 @@ const MANY_SOCKETS: usize = 16;
 
 /// What a process's hand-overs share.
 #[derive(Default)]
-pub struct Trial {
+pub struct Hearing {
     /// Only one of them asks about the others' work.
-    hearing: tokio::sync::Mutex<()>,
+    turn: tokio::sync::Mutex<()>,
     let_go_at: Mutex<Option<Instant>>,
     is_lost: AtomicBool,
 }
 
-impl Trial {
+impl Hearing {
     pub(super) fn note_letting_go(&self) {
         *self.let_go_at.lock() = Some(Instant::now());
     }
@@ -57,14 +57,14 @@ impl Stay<'_> {
     /// A process that answers nothing may have any work, and gets until the deadline of a hand-over that began at `since`.
     pub async fn condemn(&self, reason: &'static str, mut since: Instant) {
         let host = self.host();
-        let _alone = host.trial.hearing.lock().await;
+        let _alone = host.hearing.turn.lock().await;
         // Among thousands of rooms, one that only waits its turn looks blocked.
         let answers = host.orders.answers().all;
         let has_rooms = || {
             host.crowd.guests() >= self.grant.sockets() as usize + MANY_SOCKETS
                 && (since.elapsed() < DEADLINE || host.orders.answers().all != answers)
         };
-        while (has_rooms() || host.trial.shows_progress()) && since.elapsed() < WORK_PATIENCE {
+        while (has_rooms() || host.hearing.shows_progress()) && since.elapsed() < WORK_PATIENCE {
             sleep(LOOK_EVERY).await;
         }
         let others = || host.running().filter(|other| other.key != *self.key() && other.has_time_for_work());
@@ -80,7 +80,7 @@ impl Stay<'_> {
             }
             sleep(LOOK_EVERY).await;
         }
-        host.trial.is_lost.store(true, SeqCst);
+        host.hearing.is_lost.store(true, SeqCst);
         host.fail(reason);
     }
 }

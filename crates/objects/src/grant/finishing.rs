@@ -1,19 +1,17 @@
 //! Which calls an object still takes once it has to leave: those that some hand-over waits for, until its own work has ended.
 
 use std::{
-    convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use leasehold_runtime::{Agent, ProcessId};
-use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Grant, Phase, Placement, State, life::Stay};
 use crate::{
     doors::{Doors, Hold, can_call},
-    handover::{Action, Activity, Facts, HandOver, WORK_LIMIT, WORK_PATIENCE, Work, lets_in, pause_after},
+    handover::{Action, Activity, Facts, HandOver, WORK_LIMIT, lets_in},
 };
 
 /// For how long an object that leaves alone takes any awaited call.
@@ -21,14 +19,12 @@ const OPEN_TO_ALL: Duration = Duration::from_secs(2);
 /// A call of its own that has taken this long may be waiting for a call back.
 pub(super) const STUCK: Duration = Duration::from_millis(200);
 
-/// The way to an object for awaited calls. Once it is gone, no more calls reach replaced code.
+/// The way to an object that is leaving, or has outdated code. Once it is gone, no more calls reach replaced code.
 pub(super) struct Ajar {
     /// When the object's own work is to be cut, if that is settled.
     pub limit: Option<Instant>,
     /// Ends the reservations of the callers that were let in.
     done: DropGuard,
-    /// A retired process doesn't end while a call could still come.
-    _process: Arc<()>,
 }
 
 impl State {
@@ -116,18 +112,16 @@ impl Grant {
 }
 
 impl Stay<'_> {
-    /// A deploy or a move that came while it was being opened has not seen this grant.
+    /// Call it after a hand-over that was called off too. A deploy or a move that came while it was being opened has not seen this grant.
     pub fn begin_serving(&self, at: &Arc<Placement>) {
         let mut state = self.grant.state.lock();
-        (state.phase, state.placement) = (Phase::Serving(at.clone()), Some(at.clone()));
-        if self.is_outdated(&self.node.member.catalog()) {
+        let is_back = state.placement.replace(at.clone()).is_some();
+        state.phase = Phase::Serving(at.clone());
+        let is_unwanted = || self.is_outdated(&self.node.member.catalog()) || self.host().runner.is_retired();
+        if state.stake.is_some() || !is_back && is_unwanted() {
             self.grant.begin_leaving(&mut state);
-        } else if can_call(self.key().kind) && !self.host().runner.is_retired() {
-            state.ajar = Some(Ajar {
-                limit: None,
-                done: CancellationToken::new().drop_guard(),
-                _process: self.host().ajar.clone(),
-            });
+        } else if can_call(self.key().kind) && (!is_back || state.ajar.is_some()) {
+            state.ajar = Some(Ajar { limit: None, done: CancellationToken::new().drop_guard() });
         }
         self.grant.join(&mut state, &self.node.doors);
         drop(state);
@@ -141,28 +135,5 @@ impl Stay<'_> {
         awaits_close
             || state.promised_calls > 0
             || state.in_flight > 0 && self.agent.get().is_some_and(|it| it.is_calling_for(Duration::ZERO))
-    }
-
-    /// For an object in a retired process whose hand-over has yet to begin: lets its promised work be called back.
-    pub async fn stay_ajar_for_work(&self) -> Infallible {
-        let due = Instant::now() + WORK_PATIENCE + WORK_LIMIT;
-        let awaiting = self.agent.get().map(|agent| agent.await_until(due));
-        for looks in 0.. {
-            let turnover = self.grant.state.lock().turnover;
-            let is_working = self.may_finish_work()
-                && (self.grant.calls() > 0
-                    || self.has_promised_calls()
-                    || self.grant.work(self.host(), Duration::ZERO).await == Work::Promised);
-            {
-                let mut state = self.grant.state.lock();
-                if !is_working && state.turnover == turnover {
-                    state.ajar = None;
-                    break;
-                }
-            }
-            sleep(pause_after(looks)).await;
-        }
-        drop(awaiting);
-        std::future::pending().await
     }
 }

@@ -17,7 +17,7 @@ use leasehold_model::catalog::Catalog;
 use leasehold_runtime::Order;
 use metrics::counter;
 use parking_lot::Mutex;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{
     Phase, Size,
@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     gate::probe,
-    handover::{Action, Activity, Facts, HandOver, Signs, Task, WORK_LIMIT, Work},
+    handover::{Action, Activity, Facts, HandOver, Manner, Signs, Task, WORK_LIMIT, WORK_PATIENCE, Work},
     intake::Occasion,
     target::Target,
 };
@@ -45,6 +45,7 @@ pub enum Outcome {
 #[derive(Default)]
 struct Progress {
     is_order_waiting: AtomicBool,
+    is_called: AtomicBool,
     /// What the last look found, if it was answered and could tell.
     work: Mutex<Option<Work>>,
     /// The object's turnover when that look was sent. A later call may have left work behind.
@@ -53,17 +54,22 @@ struct Progress {
 }
 
 impl Stay<'_> {
-    pub async fn hand_over(&self, is_optional: bool) -> Outcome {
+    pub async fn hand_over(&self, manner: Manner) -> Outcome {
         self.grant.enter_phase(Phase::Leaving);
         let (host, progress) = (self.host(), Progress::default());
-        let mut hand_over = HandOver::new(Instant::now(), self.grant.calls(), is_optional);
-        let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed().fuse()));
-        let (mut _watching, _leaving) = (None, host.crowd.count_leaving());
+        let mut hand_over = HandOver::new(Instant::now(), self.grant.calls(), manner);
+        let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed(manner).fuse()));
+        let (mut _watching, _leaving) =
+            (hand_over.is_on_trial().then(|| host.orders.watch()), host.crowd.count_leaving());
         let (mut condemning, mut awaiting) = (pin!(Fuse::terminated()), None);
-        let (mut has_stopped_alarms, mut has_reported) = (false, false);
+        let (mut stopped_alarms, mut has_reported) = (None, false);
         loop {
             let now = Instant::now();
-            let facts = self.facts(needed.is_terminated().then_some(now), &progress);
+            let is_needed = needed.is_terminated() || {
+                let state = self.grant.state.lock();
+                state.has_begun_hook || hand_over.is_on_trial() && state.stake.is_some()
+            };
+            let facts = self.facts(is_needed.then_some(now), &progress);
             let Some(action) = self.grant.decide(&mut hand_over, now, facts) else { continue };
             let hold = self.grant.held_by();
             let is_awaited = match hand_over.activity() {
@@ -77,13 +83,18 @@ impl Stay<'_> {
             let may_ring =
                 action == Action::Start(Task::Look) || facts.must_stay && self.object.alarm().is_some();
             // But another object's call may be waiting for one, as when an alarm writes a batch.
+            let is_on_trial = hand_over.is_on_trial()
+                || hand_over.activity() == Activity::Stopping && stopped_alarms == Some(true);
+            let is_called = facts.has_promised_calls || is_on_trial && facts.has_open_calls;
             let stops_alarms =
-                (may_ring || has_stopped_alarms) && !hand_over.is_optional() && !facts.has_promised_calls;
-            if std::mem::replace(&mut has_stopped_alarms, stops_alarms) != stops_alarms {
+                (may_ring || stopped_alarms.is_some()) && !hand_over.is_optional() && !is_called;
+            let stop = (stops_alarms && action != Action::CallOff).then_some(is_on_trial);
+            if std::mem::replace(&mut stopped_alarms, stop) != stop {
                 let key = *self.key();
                 let until_last = hand_over.limit().saturating_duration_since(now + LAST_ALARM_TIME);
-                let order =
-                    if stops_alarms { Order::StopAlarms(key, until_last) } else { Order::ResumeAlarms(key) };
+                let order = stop.map_or(Order::ResumeAlarms(key), |_| {
+                    Order::StopAlarms(key, (!is_on_trial).then_some(until_last))
+                });
                 drop(host.orders.change_grant(order));
             }
             // Once it is revoked, its abort or its process's end may come before the cut, and hide that it had work.
@@ -91,6 +102,15 @@ impl Stay<'_> {
                 && !std::mem::replace(&mut has_reported, true)
             {
                 self.report_if_working(&progress, facts);
+                let is_called = self.grant.has_waiting_calls() && hold.is_none();
+                let mut process = self.keeps_process.lock();
+                if is_called && std::env::var_os("LEASEHOLD_KEEP").is_some() {
+                    progress.is_called.store(true, Relaxed);
+                    if process.is_some() {
+                        *self.files_to_keep.lock() = Some(host.files_to_keep.clone());
+                    }
+                }
+                process.take();
             }
             match action {
                 Action::Start(next) => task.set(self.perform(next, &progress).fuse()),
@@ -143,18 +163,18 @@ impl Stay<'_> {
         // A call in flight hides whatever else is pending.
         if (work.is_pending() || facts.calls > 0)
             && facts.is_running
-            && (!host.runner.is_killed() || host.trial.is_lost())
+            && (!host.runner.is_killed() || host.hearing.is_lost())
         {
             self.report_cut_work(work, facts.calls);
         }
     }
 
     pub fn is_outdated(&self, catalog: &Catalog) -> bool {
-        Target::version_of(catalog, self.key().namespace) != Some(self.host().version.id)
+        Target::version_of(catalog, self.key()) != Some(self.host().version.id)
     }
 
-    /// Resolves once a move or a deploy waits for the object.
-    async fn needed(&self) {
+    /// Resolves once a move or a deploy can wait no longer for the object.
+    async fn needed(&self, manner: Manner) {
         let mut catalogs = self.node.member.watch_catalog();
         let wanted_back = async {
             tokio::select! {
@@ -165,10 +185,19 @@ impl Stay<'_> {
                 sleep(ONLY_COPY_PATIENCE).await;
             }
         };
+        let is_unwanted = async {
+            tokio::select! {
+                () = self.host().runner.retired() => {}
+                _ = catalogs.wait_for(|catalog| self.is_outdated(catalog)).map(drop) => {}
+            }
+            if manner != Manner::Forced {
+                let must_stop = catalogs.wait_for(|_| !self.may_finish_work()).map(drop);
+                _ = timeout(WORK_PATIENCE, must_stop).await;
+            }
+        };
         tokio::select! {
             () = wanted_back => {}
-            () = self.host().runner.retired() => {}
-            _ = catalogs.wait_for(|catalog| self.is_outdated(catalog)).map(drop) => {}
+            () = is_unwanted => {}
         }
     }
 
@@ -184,9 +213,10 @@ impl Stay<'_> {
 
     fn facts(&self, needed_at: Option<Instant>, progress: &Progress) -> Facts {
         let (host, key) = (self.host(), self.key());
-        let (turnover, hold) = {
+        let (turnover, has_open_calls, hold) = {
             let state = self.grant.state.lock();
-            (state.turnover, state.stake.as_ref().map(|stake| (stake.since, stake.hold.is_closed())))
+            let hold = state.stake.as_ref().map(|stake| (stake.since, stake.hold.is_closed()));
+            (state.turnover, state.open_calls.any(), hold)
         };
         // It is read first, since the ring has had its last drain by then.
         let has_ended = host.has_ended();
@@ -206,6 +236,7 @@ impl Stay<'_> {
         Facts {
             needed_since: needed_at.map(|now| hold.map_or(now, |(since, _)| since)),
             has_promised_calls: self.has_promised_calls() && self.may_finish_work(),
+            has_open_calls,
             turnover,
             // One that can take no more calls where it is can be opened again for them.
             must_stay: hold.is_some_and(|(_, is_closed)| !is_closed)
@@ -222,7 +253,7 @@ impl Stay<'_> {
             is_running,
             is_whole,
             has_facets: self.grant.has_facets(),
-            is_worth_keeping: (self.size() >= Size::WorthKeeping || self.object.is_only_copy())
+            is_worth_keeping: (self.size() >= Size::WorthKeeping || progress.is_called.load(Relaxed) || self.object.is_only_copy())
                 && !files.is_empty(),
             has_ended,
             signs: signs.filter(|_| !progress.is_order_waiting.load(Relaxed)),
@@ -263,7 +294,7 @@ impl Stay<'_> {
             Task::ListGuests => {
                 order(Order::Freeze(key)).await;
                 self.list_guests(Occasion::Leaving).await;
-                host.trial.note_letting_go();
+                host.hearing.note_letting_go();
                 true
             }
             Task::DropLaggards => self.drop_laggards(self.possible_work(progress) == Work::Background).await,
@@ -279,7 +310,7 @@ impl Stay<'_> {
                 true
             }
             Task::LetGo { keep_files } => {
-                host.trial.note_letting_go();
+                host.hearing.note_letting_go();
                 self.guests.part();
                 if let Err(breach) = host.intake().let_go(&key) {
                     host.breach(&breach);

@@ -5,7 +5,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures::future::OptionFuture;
@@ -22,7 +22,7 @@ use crate::{
     Refusal, disk_shares,
     gate::ObjectGate,
     guests::Guests,
-    handover::{MOST_ABORTS, pause_after},
+    handover::{Departure, MOST_ABORTS, Manner, pause_after},
     host::Host,
     objects::ObjectsNode,
     room::{self, Place},
@@ -91,6 +91,8 @@ pub struct Stay<'a> {
     pub guests: Arc<Guests>,
     /// While this is held, a process that is retired stays for the object's files to be closed.
     pub files_to_keep: Mutex<Option<Arc<()>>>,
+    /// The same for its calls and its work.
+    pub keeps_process: Mutex<Option<Arc<()>>>,
     /// Set once its process has started.
     pub agent: OnceLock<Arc<Agent>>,
     needs_restore: bool,
@@ -105,7 +107,7 @@ impl<'a> Stay<'a> {
         kept: &mut Option<Kept>,
     ) -> Result<(Self, Place), Ending> {
         let (tenant, version) =
-            Target::of(&node.member.catalog(), grant.key.namespace).map(|it| (it.tenant.id, it.version))?;
+            Target::of_object(&node.member.catalog(), &grant.key).map(|it| (it.tenant.id, it.version))?;
         let place = room::take(node, &grant.key, tenant, version);
         let place = unless_wanted_back(kept.as_ref().map(|kept| &*kept.object), place).await?;
         let storage = node.member.storage().borrow().clone().ok_or(Refusal::NotHere)?;
@@ -119,7 +121,7 @@ impl<'a> Stay<'a> {
         }
         grant.state.lock().files = Some((tenant, Arc::downgrade(&object)));
         let catalog = node.member.catalog();
-        let target = Target::of(&catalog, grant.key.namespace)?;
+        let target = Target::of_object(&catalog, &grant.key)?;
         let version = unless_wanted_back(Some(&object), node.version(target)).await?;
         let class = version.classes.iter().find(|(_, class)| class.namespace == grant.key.namespace);
         let class = class.ok_or(Refusal::Gone)?.0.clone();
@@ -140,6 +142,7 @@ impl<'a> Stay<'a> {
             counter!("leasehold_object_files_reused_total").increment(1);
         }
         let (cut, guests, files_to_keep, agent) = Default::default();
+        let keeps_process = Mutex::new(Some(seat.host.in_use.clone()));
         Ok((
             Self {
                 node,
@@ -149,6 +152,7 @@ impl<'a> Stay<'a> {
                 cut,
                 guests,
                 files_to_keep,
+                keeps_process,
                 agent,
                 needs_restore,
                 class,
@@ -185,16 +189,24 @@ impl<'a> Stay<'a> {
         let placed = tokio::select! {
             biased;
             called_away = self.called_away() => called_away.map(|()| None),
+            () = self.host().runner.retired() => self.host().failure_to_start().map_or(Ok(None), Err),
             placed = Box::pin(self.place(place)) => placed.map(Some),
         };
-        let (mut tries, mut renewals) = (0, Renewals::begin(&self));
+        let (mut tries, mut renewals, mut departure) = (0, Renewals::begin(&self), None);
         let kept = loop {
-            let is_optional = match &placed {
-                Ok(Some(placement)) => self.serve(placement, tries, &mut renewals).await,
-                _ => false,
+            let manner = match &placed {
+                Ok(Some(placement)) => self.serve(placement, tries, &mut renewals, &mut departure).await,
+                _ => Manner::Forced,
             };
-            match Box::pin(self.hand_over(is_optional)).await {
-                Outcome::CalledOff => tries += 1,
+            let began = Instant::now();
+            match Box::pin(self.hand_over(manner)).await {
+                Outcome::CalledOff if manner == Manner::Optional => tries += 1,
+                Outcome::CalledOff => {
+                    counter!("leasehold_object_hand_overs_called_off_total").increment(1);
+                    let departure = departure.get_or_insert_with(|| self.new_departure());
+                    departure.called_off(Instant::now(), began.elapsed());
+                    self.grant.state.lock().serves_on = true;
+                }
                 Outcome::Left(kept) => break kept,
             }
         };
@@ -209,37 +221,33 @@ impl<'a> Stay<'a> {
     /// Resolves when the object must leave though no call asks for that.
     async fn called_away(&self) -> Result<(), Refusal> {
         let host = self.host();
-        let is_retired = async {
-            host.runner.retired().await;
-            // Any other object goes with its process, unless that has to stay.
-            if self.size() < Size::WorthKeeping && self.guests.is_empty() {
-                host.emptying().await;
-            }
-            Box::pin(self.finish_work()).await;
-        };
         tokio::select! {
             () = self.object.wanted_back() => {}
-            () = is_retired => {}
             () = host.ended() => {}
         }
         // Callers that heard nothing of a failed start would ask for another at once.
         host.failure_to_start().map_or(Ok(()), Err)
     }
 
-    /// Returns when a hand-over is to begin, and says whether that is optional.
-    async fn serve(&self, placement: &Arc<Placement>, tries: u32, renewals: &mut Renewals) -> bool {
+    /// Returns when a hand-over is to begin.
+    async fn serve(
+        &self,
+        placement: &Arc<Placement>,
+        tries: u32,
+        renewals: &mut Renewals,
+        departure: &mut Option<Departure>,
+    ) -> Manner {
         self.begin_serving(placement);
-        let finish_if_retired = async {
-            self.host().runner.retired().await;
-            Box::pin(self.stay_ajar_for_work()).await
-        };
         tokio::select! {
             biased;
-            _ = self.called_away() => false,
-            () = self.until_told_to_leave() => self.grant.state.lock().may_stay,
-            () = self.outgrown(tries) => true,
-            () = self.keep_alive(renewals) => false,
-            never = finish_if_retired => match never {},
+            _ = self.called_away() => Manner::Forced,
+            () = self.until_told_to_leave() => {
+                let may_stay = self.grant.state.lock().may_stay;
+                if may_stay { Manner::Optional } else { self.first_trial().unwrap_or(Manner::Forced) }
+            }
+            manner = self.depart(departure) => manner,
+            () = self.outgrown(tries) => Manner::Optional,
+            () = self.keep_alive(renewals) => Manner::Forced,
             never = self.tend_guests(placement) => match never {},
         }
     }

@@ -12,6 +12,7 @@
 
 mod alarms;
 mod condemn;
+mod depart;
 mod finishing;
 mod growth;
 mod guests;
@@ -37,8 +38,11 @@ use leasehold_turns::MOST_WAITING;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::finishing::{Ajar, STUCK};
-pub use self::{alarms::finish_alarms, condemn::Trial, life::live, size::Size};
+pub use self::{alarms::finish_alarms, condemn::Hearing, life::live, size::Size};
+use self::{
+    depart::OpenCalls,
+    finishing::{Ajar, STUCK},
+};
 use crate::{
     Caller, Knock, Refusal, Visit, doors::Stake, gate::ObjectGate, guests::Guests, host::Host,
     queue::CallQueue,
@@ -81,7 +85,14 @@ struct State {
     promised_calls: usize,
     /// Rises whenever a call begins or ends. A look at the object's work holds only while it doesn't.
     turnover: u64,
+    open_calls: OpenCalls,
     ajar: Option<Ajar>,
+    /// When its time for work ends, if it has been sent off from its code.
+    sent_off: Option<Instant>,
+    /// Whether it has been found to have work since it began to depart, and so takes all calls where it is.
+    serves_on: bool,
+    /// Whether a hand-over has started its `[onHibernate]`, and so is no longer called off.
+    has_begun_hook: bool,
     stake: Option<Stake>,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
@@ -104,6 +115,20 @@ struct State {
 }
 
 impl State {
+    fn is_departing(&self) -> bool {
+        self.sent_off.is_some() || self.placement.as_ref().is_some_and(|at| at.host().runner.is_retired())
+    }
+
+    /// Outdated code serves until it is sent off, and then only for the sake of its work. A deploy waits while it is ajar.
+    fn takes_calls(&self, at: &Placement, version: Option<VersionId>) -> bool {
+        let is_ajar = version.is_some() && self.ajar.is_some();
+        if self.is_departing() {
+            is_ajar && self.serves_on
+        } else {
+            is_ajar || version == Some(at.host().version.id)
+        }
+    }
+
     fn is_idle_for(&self, time: Duration) -> bool {
         self.visits == 0 && self.callers == 0 && self.visited.elapsed() >= time
     }
@@ -174,7 +199,11 @@ impl Grant {
             deliveries: 0,
             promised_calls: 0,
             turnover: 0,
+            open_calls: OpenCalls::default(),
             ajar: None,
+            sent_off: None,
+            serves_on: false,
+            has_begun_hook: false,
             stake: None,
             may_stay: false,
             are_alarms_paused: false,
@@ -199,7 +228,7 @@ impl Grant {
         })
     }
 
-    /// Waits until the object serves. It must run the version that `version` gives, unless the call is awaited.
+    /// Waits until the object serves. `version` gives the one that it should run.
     pub async fn visit(
         self: Arc<Self>,
         name: Option<&str>,
@@ -219,18 +248,16 @@ impl Grant {
                 let open = match &state.phase {
                     // A killed process can take seconds to go, and this grant ends when it has.
                     Phase::Serving(at) if !at.process.is_alive() => None,
-                    Phase::Serving(at)
-                        if Some(at.host().version.id) == version() && !at.host().runner.is_retired() =>
-                    {
+                    Phase::Serving(at) if state.takes_calls(at, version()) => {
                         if at.agent.admit(agent).is_err() {
                             return Ok(Entry::Reserved(at.agent.clone()));
                         }
                         Some(at.clone())
                     }
-                    Phase::Serving(_) => version().and_then(|_| state.let_in(agent)).or_else(|| {
+                    Phase::Serving(_) => {
                         self.begin_leaving(&mut state);
-                        None
-                    }),
+                        version().and_then(|_| state.let_in(agent))
+                    }
                     Phase::Leaving => version().and_then(|_| state.let_in(agent)),
                     Phase::Kept => {
                         self.attention.notify_one();
@@ -240,7 +267,7 @@ impl Grant {
                     Phase::Ended(refusal) => return refusal.clone().map_or(Ok(Entry::Again), Err),
                 };
                 if let Some(at) = open {
-                    let visit = Visit::new(self.clone(), at, caller, state.in_flight);
+                    let visit = Visit::new(self.clone(), at, caller, state.in_flight, state.open_calls.add());
                     (state.in_flight, state.visits, ticket.0) = (state.in_flight + 1, state.visits + 1, None);
                     state.promised_calls += usize::from(caller == Caller::Object);
                     self.note_turnover(&mut state);
@@ -281,14 +308,6 @@ impl Grant {
             () = visit.cut() => return None,
         }
         Some(visit)
-    }
-
-    /// Starts the hand-over if the object is served by a process that `unwanted` picks.
-    pub fn leave_if(&self, unwanted: impl FnOnce(&Host) -> bool) {
-        let mut state = self.state.lock();
-        if matches!(&state.phase, Phase::Serving(placement) if unwanted(placement.host())) {
-            self.begin_leaving(&mut state);
-        }
     }
 
     /// `None` unless it serves, and has no call of any kind.
@@ -387,7 +406,8 @@ impl Grant {
         let mut state = self.state.lock();
         if !matches!(phase, Phase::Leaving) {
             (state.placement, state.ajar, state.stake) = (None, None, None);
-            state.are_alarms_paused = false;
+            (state.sent_off, state.serves_on) = (None, false);
+            (state.are_alarms_paused, state.has_begun_hook) = (false, false);
         }
         state.phase = phase;
         drop(state);
@@ -422,7 +442,7 @@ impl Grant {
         state.sockets -= u32::from(was_socket);
         state.visits -= 1;
         (state.visited, state.found_working) = (Instant::now(), None);
-        if state.visits == 0 && matches!(state.phase, Phase::Leaving) {
+        if (state.visits == 0 || !was_socket) && matches!(state.phase, Phase::Leaving) {
             self.attention.notify_one();
         }
     }

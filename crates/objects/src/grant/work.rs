@@ -13,10 +13,10 @@ use leasehold_bucket::Backoff;
 use leasehold_capture::FileId;
 use leasehold_runtime::{Look, Order};
 use metrics::counter;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until};
 
 use super::{
-    Grant, State,
+    Grant,
     life::{IDLE_CHECK, Stay},
 };
 use crate::{
@@ -27,8 +27,6 @@ use crate::{
 };
 
 const LOOKS: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(500));
-/// An alarm that falls due this soon must find the object in its next process.
-const ALARM_NOTICE_MS: u64 = 2000;
 /// workerd ends an object that has had no request for 70 s, whatever it is doing.
 const RENEW_AFTER: Duration = Duration::from_secs(36);
 /// The longest that Cloudflare lets an object run with no request, if its work gives it no claim to stay.
@@ -63,17 +61,19 @@ impl Grant {
         if !host.drained().ok()?.is_running(&self.key) {
             return (!had_calls).then_some(Work::None);
         }
-        let look = self.question(host, ago);
+        let look = self.question(ago);
         let found = tokio::select! {
             found = host.orders.ask(Order::Look(look)) => found,
             () = host.ended() => return None,
         };
         let found = found.err();
-        if matches!(found.as_deref(), Some("promised" | "background")) {
-            self.state.lock().worked = Instant::now();
+        if let Some(found @ ("promised" | "background" | "hook")) = found.as_deref() {
+            let mut state = self.state.lock();
+            state.worked = Instant::now();
+            state.has_begun_hook |= found == "hook";
         }
         match found.as_deref() {
-            Some("promised") => Some(Work::Promised),
+            Some("promised" | "hook") => Some(Work::Promised),
             Some("unseen") => Some(Work::Unseen),
             _ if had_calls || self.calls() > 0 => None,
             Some("background") => Some(Work::Background),
@@ -87,9 +87,9 @@ impl Grant {
         state.is_idle_for(IDLE_CHECK) && state.worked.elapsed() >= IDLE_CHECK
     }
 
-    fn question(&self, host: &Host, ago: Duration) -> Look {
-        let (has_facets, turnover) = (self.has_facets(), self.state.lock().turnover);
-        Look { key: self.key, has_facets, is_retired: host.runner.is_retired(), turnover, ago }
+    fn question(&self, ago: Duration) -> Look {
+        let (has_facets, state) = (self.has_facets(), self.state.lock());
+        Look { key: self.key, has_facets, is_retired: state.is_departing(), turnover: state.turnover, ago }
     }
 
     pub(super) fn has_facets(&self) -> bool {
@@ -137,16 +137,13 @@ impl Host {
         join_all(looks).await.contains(&true)
     }
 
-    /// The same for a process that is retired. After a no, it gets no more.
-    pub async fn has_work(&self) -> bool {
-        if self.has_working_object().await {
-            return true;
-        }
-        // Each object stops taking awaited calls once it has seen the same for itself.
-        while Arc::strong_count(&self.ajar) > 1 {
-            sleep(LOOKS.pause_after(0)).await;
-        }
-        false
+    /// An object that has been closed can get work only from its alarm.
+    pub async fn has_ringing_object(&self) -> bool {
+        let due = self
+            .running()
+            .filter(|grant| self.intake().alarm(&grant.key).is_some_and(|at_ms| at_ms <= now_ms()));
+        let looks = due.map(|grant| async move { grant.work(self, Duration::ZERO).await == Work::Promised });
+        join_all(looks).await.contains(&true)
     }
 }
 
@@ -173,24 +170,6 @@ impl Stay<'_> {
         Target::of(&self.node.member.catalog(), self.key().namespace).is_ok()
     }
 
-    /// Lets an object whose process is retired work on, for as long as nothing waits for its next one.
-    pub async fn finish_work(&self) {
-        let is_visited = |closed, state: &State| state.visits > state.promised_calls + closed;
-        let is_wanted = async {
-            while self.may_finish_work()
-                && !is_visited(self.guests.closed(), &self.grant.state.lock())
-                && self.object.alarm().is_none_or(|at_ms| at_ms > now_ms() + ALARM_NOTICE_MS)
-            {
-                sleep(LOOKS.pause_after(u32::MAX)).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = is_wanted => {}
-            _ = timeout(WORK_PATIENCE, self.grant.until_work_is_done()) => {}
-        }
-    }
-
     /// Keeps workerd from ending an object that works on with no call. Resolves when it may stay no longer.
     pub async fn keep_alive(&self, Renewals { checked, renewed, alarm }: &mut Renewals) {
         let (host, key) = (self.host(), *self.key());
@@ -204,7 +183,7 @@ impl Stay<'_> {
             if called.max(*renewed).elapsed() < RENEW_AFTER || Box::pin(self.work()).await == Work::None {
                 continue;
             }
-            let look = self.grant.question(host, Duration::ZERO);
+            let look = self.grant.question(Duration::ZERO);
             let unused = called.max(alarm.1).elapsed();
             let has_written = host.intake().worked(&key).is_some_and(|at| at.elapsed() < KEPT_FOR);
             if unused >= KEPT_FOR && !has_written && self.node.is_crowded()

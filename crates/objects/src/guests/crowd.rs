@@ -16,6 +16,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 pub struct Crowd {
     pub(super) guests: Arc<()>,
     leaving: Arc<()>,
+    staying: Arc<()>,
     frozen: Arc<()>,
 }
 
@@ -37,6 +38,11 @@ impl Crowd {
         self.leaving.clone()
     }
 
+    /// Keep the result while an object works on in a process that it has to leave.
+    pub fn count_staying(&self) -> Arc<()> {
+        self.staying.clone()
+    }
+
     /// For an object that is frozen. Returns if the process has to stay.
     pub async fn await_end_of(&self, runner: &Runner) {
         let _frozen = self.frozen.clone();
@@ -46,7 +52,9 @@ impl Crowd {
                 sleep(PAUSE).await;
                 if count(&self.frozen) == runner.seats() {
                     runner.retire();
-                } else if count(&self.frozen) == count(&self.leaving) && !runner.is_retired() {
+                } else if count(&self.staying) > 0
+                    || count(&self.frozen) == count(&self.leaving) && !runner.is_retired()
+                {
                     return;
                 }
             }

@@ -98,6 +98,7 @@ impl Objects {
                 guests.changed.notify_waiters();
             }
         }
+        visit.idle();
         visit.linger();
         let _counted = visit.placement().host().crowd.guests.clone();
         Some(Guest { visit, id, _counted })

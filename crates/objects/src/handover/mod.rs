@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! a move      a hold ──────┐
-//! a deploy    [Retirement] ┼──▶ [HandOver], one for each object ──▶ its next home
+//! a deploy     [Departure] ┼──▶ [HandOver], one for each object ──▶ its next home
 //! idleness, growth, a crash┘
 //!
 //! calls are first held ├─ calls and work end ─┤ WORK_LIMIT: cut ├─ revoke, abort ─┤ DEADLINE: kill ─ save, open again ─┤ 15 s
@@ -11,19 +11,19 @@
 //!
 //! The waits don't add up: each is a part of the one [`DEADLINE`], which runs from when calls were first held.
 
+mod departure;
 mod grace;
 mod object;
 mod patience;
-mod retirement;
 mod work;
 
 use std::time::{Duration, Instant};
 
 use self::grace::{Grace, Waiting};
 pub use self::{
-    object::{Action, Activity, Facts, HandOver, MOST_ABORTS, Task, pause_after},
+    departure::{Departure, Doing, Step, Trial},
+    object::{Action, Activity, Facts, HandOver, MOST_ABORTS, Manner, Task, pause_after},
     patience::Signs,
-    retirement::{Remaining, Retirement, Step},
     work::{WORK_BEFORE_MOVE, WORK_PATIENCE, Work},
 };
 

@@ -23,7 +23,7 @@ use leasehold_bucket::Backoff;
 use leasehold_model::flaw;
 
 use super::{
-    CALL_GRACE, DEADLINE, Grace, WORK_LIMIT, Waiting, Work,
+    CALL_GRACE, DEADLINE, Grace, Trial, WORK_LIMIT, Waiting, Work,
     patience::{Patience, Signs},
 };
 
@@ -38,6 +38,16 @@ pub fn pause_after(aborts: u32) -> Duration {
     Backoff::new(Duration::from_millis(1), Duration::from_millis(100)).pause_after(aborts.saturating_sub(1))
 }
 
+/// What a hand-over may break off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    /// Nothing. It is called off instead, unless the object comes to be needed.
+    Optional,
+    /// The same for promised work, calls and streams. Background work and sockets fare as in a forced one.
+    Trial(Trial),
+    Forced,
+}
+
 /// What is so, as of a drain of the process's ring just now.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Facts {
@@ -48,6 +58,8 @@ pub struct Facts {
     pub calls: u32,
     /// Whether any call that is open counts as promised work.
     pub has_promised_calls: bool,
+    /// Whether a call, or a stream that came of one, is still in use. A socket doesn't count.
+    pub has_open_calls: bool,
     /// Changes whenever a call begins or ends.
     pub turnover: u64,
     /// Whether the work of objects that move with it may yet call it.
@@ -137,6 +149,8 @@ pub struct HandOver {
     is_look_stale: bool,
     is_killed: bool,
     is_optional: bool,
+    /// Until it can no longer be called off.
+    trial: Option<Trial>,
     began: Instant,
     grace: Grace,
     task_began: Instant,
@@ -160,20 +174,21 @@ pub struct HandOver {
 }
 
 impl HandOver {
-    /// One that `is_optional` breaks nothing off. It is called off instead, unless the object comes to be needed.
-    pub fn new(now: Instant, calls: u32, is_optional: bool) -> Self {
+    pub fn new(now: Instant, calls: u32, manner: Manner) -> Self {
+        let trial = if let Manner::Trial(trial) = manner { Some(trial) } else { None };
         Self {
             stage: Stage::Finishing,
             activity: Activity::Working,
             turnover: 0,
             is_look_stale: false,
             is_killed: false,
-            is_optional,
+            is_optional: manner == Manner::Optional,
+            trial,
             began: now,
             grace: Grace::new(now, calls),
             task_began: now,
-            needed_since: None,
-            deadline: None,
+            needed_since: trial.map(|_| now),
+            deadline: trial.map(|_| now + DEADLINE),
             patience: None,
             busy_at: now,
             looked_for: Duration::ZERO,
@@ -190,6 +205,10 @@ impl HandOver {
 
     pub fn is_optional(&self) -> bool {
         self.is_optional
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
     }
 
     pub fn activity(&self) -> Activity {
@@ -216,6 +235,7 @@ impl HandOver {
             self.grace.keep_to(deadline);
             self.is_optional = false;
         }
+        self.trial.take_if(|_| facts.needed_since.is_some() || facts.has_ended);
         // A call may have left work behind that no look has seen.
         if std::mem::replace(&mut self.turnover, facts.turnover) != facts.turnover && !flaw("stale-look") {
             self.is_look_stale = true;
@@ -225,16 +245,52 @@ impl HandOver {
             self.activity = Activity::Working;
             self.look_at.get_or_insert(now);
         }
-        let action = self.decide(now, facts);
+        let action = self.try_out(now, facts).unwrap_or_else(|| self.decide(now, facts));
         match action {
             Action::Start(Task::Look) => self.is_look_stale = false,
-            Action::Cut | Action::Start(Task::Revoke) => self.activity = Activity::Stopping,
+            Action::Cut | Action::Start(Task::Revoke) => {
+                (self.activity, self.trial) = (Activity::Stopping, None)
+            }
             _ => {}
         }
         if let Action::Start(task) = action {
             (self.stage, self.task_began, self.patience) = (Stage::Awaiting(task), now, None);
         }
         action
+    }
+
+    /// `None` if a forced hand-over would now cut nothing that a trial spares.
+    ///
+    /// A trial is called off only on its process's word. One that answers nothing would keep the callers waiting anyway.
+    fn try_out(&mut self, now: Instant, facts: Facts) -> Option<Action> {
+        let trial = self.trial.filter(|_| !flaw("trial-cuts"))?;
+        let has_calls = facts.calls > 0 || facts.has_promised_calls || facts.has_open_calls;
+        let (has_work, limit) = (facts.work == Work::Promised, self.grace.limit());
+        let ends = match (has_calls || has_work, has_work && !trial.awaits_work) {
+            (false, _) => limit,
+            (true, false) => limit.min(self.began + trial.longest),
+            (true, true) => now,
+        };
+        let has_answered = self.looks > 0 || !facts.is_running;
+        if now >= ends && has_answered {
+            return Some(Action::CallOff);
+        }
+        let until = if has_answered { ends } else { limit };
+        match self.stage {
+            _ if now >= limit => None,
+            Stage::Awaiting(_) => Some(Action::Wait(Some(until))),
+            _ if !has_answered => Some(Action::Start(Task::Look)),
+            _ if has_calls => {
+                self.note_busy(now);
+                self.look_at = Some(now);
+                Some(Action::Wait(Some(until.min(now + REST))))
+            }
+            _ if has_work => {
+                self.note_busy(now);
+                self.await_work(now, facts, ends).or(Some(Action::Wait(Some(ends))))
+            }
+            _ => None,
+        }
     }
 
     fn decide(&mut self, now: Instant, facts: Facts) -> Action {
@@ -457,7 +513,7 @@ mod tests {
     /// How long an object stays whose background work lasts for so many looks, and whether that work is cut.
     fn leave_with_background_work(look: Duration, lasts_for_looks: u32) -> (Duration, bool) {
         let start = Instant::now();
-        let (mut now, mut looks, mut hand_over) = (start, 0, HandOver::new(start, 0, false));
+        let (mut now, mut looks, mut hand_over) = (start, 0, HandOver::new(start, 0, Manner::Forced));
         loop {
             let work = if looks <= lasts_for_looks { Work::Background } else { Work::None };
             let facts = Facts { needed_since: Some(start), is_running: true, work, ..Facts::default() };
@@ -492,7 +548,7 @@ mod tests {
             ..Facts::default()
         };
         let (mut hand_over, at) =
-            (HandOver::new(start, 0, false), |seconds| start + Duration::from_secs(seconds));
+            (HandOver::new(start, 0, Manner::Forced), |seconds| start + Duration::from_secs(seconds));
         assert_eq!(hand_over.next(start, facts(Some(0))), Action::Start(Task::Revoke));
         hand_over.finished(start, true);
         assert_eq!(hand_over.next(start, facts(Some(0))), Action::Start(Task::ListGuests));

@@ -3,7 +3,8 @@
 //! | Who waits meanwhile | [`Work::Promised`] gets | [`Work::Background`] gets |
 //! | --- | --- | --- |
 //! | Nobody needs the end: growth, thinning, idleness | As long as it takes | The same |
-//! | No call is held yet: a deploy, a drain, a move, a shortage of memory | [`WORK_PATIENCE`] | The same |
+//! | No call is held yet: a drain, a move, a shortage of memory | [`WORK_PATIENCE`] | The same |
+//! | The same, in a [`Departure`](super::Departure) | [`WORK_PATIENCE`] | The same, unless the object is in use |
 //! | The same, in a move off a node that is busy | [`WORK_BEFORE_MOVE`] | The same |
 //! | Calls are held | As long as the slowest call may | [`CALL_GRACE`](super::CALL_GRACE) |
 

@@ -6,7 +6,7 @@
 import { decode, encode } from "leasehold:values";
 import { apply, construct, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
 import { intercept, watched } from "leasehold:watching";
-import { promise, timeToAnswer } from "leasehold:work";
+import { asFreeze, promise, timeToAnswer } from "leasehold:work";
 
 /**
  * @typedef {object} Guest
@@ -271,7 +271,7 @@ export function freeze(ctx, key, abort) {
     if (frozen.has(key)) frozen.set(key, true);
     while (frozen.has(key)) await new Promise((resolve) => startTimer(resolve, THAW_CHECK_MS));
   };
-  return native.block(ctx, () => stayFrozen().finally(abort));
+  return native.block(ctx, () => asFreeze(stayFrozen().finally(abort)));
 }
 
 /**

@@ -126,10 +126,10 @@ export function pauseAlarms(work, ms) {
 
 /**
  * @param {Work | undefined} work
- * @param {number} ms Until one last alarm may start.
+ * @param {number | null} ms Until one last alarm may start.
  */
 export function stopAlarms(work, ms) {
-  if (work) work.lastAlarmAt ??= now() + ms;
+  if (work && ms !== null) work.lastAlarmAt ??= now() + ms;
 }
 
 /** @param {Work | undefined} work */
@@ -146,7 +146,8 @@ export function admitAlarm(work, isLeaving) {
   const isNeeded = () => work && inFamily(work, ({ promised }) => promised.size > 0);
   if (!isLeaving) return work && now() < work.alarmsPausedUntil && !isNeeded() ? "wait" : "start";
   const at = work?.lastAlarmAt ?? Infinity;
-  if (at === Infinity || !work?.promised.values().some((it) => it.mayNeedAlarm)) return "refuse";
+  // A refusal uses up a retry, and an object with such work may yet stay.
+  if (at === Infinity || !work?.promised.values().some((it) => it.mayNeedAlarm)) return isNeeded() ? "wait" : "refuse";
   if (now() < at) return "wait";
   forgoLastAlarm(work);
   return "start";
@@ -282,10 +283,18 @@ async function answerLooks(work) {
   for (;;) await new Promise((resolve) => (work.poke = resolve));
 }
 
+const freezes = sealed(/** @type {WeakSet<any>} */ (new WeakSet()));
+
+/**
+ * Marks the block that freezes an object. That never ends, and would pass for the work of any neighbour with facets.
+ * @param {Promise<unknown>} result
+ */
+export const asFreeze = (result) => (freezes.add(result), result);
+
 /** @param {unknown} result That of a block's callback. */
 export function watchBlock(result) {
   const work = running();
-  return work ? watched(result, () => begin(work.blocks)) : result;
+  return work && !freezes.has(result) ? watched(result, () => begin(work.blocks)) : result;
 }
 
 /**
@@ -312,7 +321,7 @@ export async function look(work, { hasFacets, agoMs }, answered) {
   await answered();
   const any = (/** @type {(work: Work) => unknown} */ test) => anyOf(work, hasFacets, test);
   const then = now() - agoMs;
-  // An unnamed block may be the one that has frozen another object for good.
+  // An unnamed block may be another object's.
   if (hasRecent(work.blocks, then) || any(({ promised }) => hasRecent(promised, then))) return "promised";
   if (inFamily(work, (it) => it.poke) || work.promised.size > 0 || any(({ blocks }) => hasRecent(blocks, now()))) return "background";
   if (any(({ timers }) => timers.values().some(mayYetFire))) return "background";

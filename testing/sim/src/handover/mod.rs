@@ -7,7 +7,9 @@ mod process;
 
 use std::time::{Duration, Instant};
 
-use leasehold_objects::handover::{Activity, LONGEST_STALL, Remaining, Retirement, Step, WORK_LIMIT, Work};
+use leasehold_objects::handover::{
+    Activity, Departure, Doing, LONGEST_STALL, Manner, Step, Trial, WORK_LIMIT, Work,
+};
 
 use self::{
     node::{Object, Phase, World},
@@ -33,8 +35,8 @@ pub const HAND_OVER_FLAWS: [(&str, &str); 18] = [
     ("keeps-open-file", "a file is kept though its process died with it open"),
     ("no-second-close", "a file is kept without a second look for an instance"),
     ("reopens-unsaved", "the next process starts before the last one's commits are saved"),
-    ("ends-before-closing", "a deploy ends the process before files that are worth keeping are closed"),
-    ("old-code-stays", "objects stay in an outdated process for as long as it has work left"),
+    ("trial-cuts", "a hold that is on trial cuts calls and promised work, as a forced one does"),
+    ("old-code-stays", "an object stays in an outdated process for as long as it has work left"),
 ];
 
 const RUN: Duration = Duration::from_secs(45);
@@ -60,11 +62,9 @@ struct Run<'a> {
     /// A queue of calls to other objects of the moving shards, and the share that finishes each second.
     crowd: (f64, f64),
     deploy_at: Duration,
-    wind_down_at: Duration,
+    /// How long after that its objects may serve on.
+    time_for_work: Duration,
     afterwork_until: Duration,
-    retirement: Option<(Retirement, Duration)>,
-    retired_at: Option<Duration>,
-    is_emptying: bool,
 }
 
 /// How many objects left with their files, and how many without.
@@ -129,6 +129,8 @@ impl<'a> Run<'a> {
                 has_facets,
                 call_rate: dice.pick(&[0, 15, 15, 15]),
                 held_calls: Vec::new(),
+                departure: None,
+                serves_on: false,
                 needed_since: None,
                 was_open_to_hold: false,
                 saved: 0,
@@ -153,12 +155,9 @@ impl<'a> Run<'a> {
             objects,
             moving: Move::At(perhaps(500)),
             crowd: (dice.pick(&[0.0, 0.0, 5.0, 5000.0]), dice.pick(&[0.0, 0.4, 5.0])),
-            deploy_at: perhaps(400),
-            wind_down_at: perhaps(150),
+            deploy_at: perhaps(500),
+            time_for_work: Duration::from_secs(dice.pick(&[0, 3, 20])),
             afterwork_until: dice.millis(0..dice.pick(&[1, 3000, 40_000])),
-            retirement: None,
-            retired_at: None,
-            is_emptying: false,
         }
     }
 
@@ -176,7 +175,6 @@ impl<'a> Run<'a> {
         }
         self.move_shards(elapsed);
         self.retire();
-        self.world.is_retired = self.retired_at.is_some();
         (0..self.objects.len()).try_for_each(|number| self.step_object(number))
     }
 
@@ -186,7 +184,7 @@ impl<'a> Run<'a> {
             Move::At(at) if now >= at => {
                 for object in &mut self.objects {
                     object.needed_since.get_or_insert(now);
-                    object.leave(world, false);
+                    object.leave(world, Manner::Forced);
                     object.was_open_to_hold = object.activity() != Some(Activity::Stopping);
                 }
                 (self.moving, world.is_hold_open) = (Move::Hold { since: now }, true);
@@ -211,28 +209,40 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// The process ends once its objects have all been stopped, and have closed what is worth keeping.
     fn retire(&mut self) {
-        let World { origin, now, dice, ref mut process, .. } = self.world;
-        if now < self.deploy_at.min(self.wind_down_at) || process.reaped_at.is_some() {
-            return;
-        }
-        let (retirement, wake_at) =
-            self.retirement.get_or_insert_with(|| (Retirement::new(origin + now), now));
-        let remaining = Remaining {
-            afterwork: now < self.afterwork_until,
-            calls: process.residents.iter().any(|it| it.calls_in_flight() > 0),
-            files_to_keep: self
-                .objects
-                .iter()
-                .any(|it| (it.is_worth_keeping || it.has_guests && it.listed_at.is_none()) && !it.is_closed),
+        let world = &mut self.world;
+        world.is_retired = world.now >= self.deploy_at;
+        let is_done = |it: &Object| {
+            let has_more = it.is_worth_keeping || it.has_guests && it.listed_at.is_none();
+            it.is_closed || it.activity() == Some(Activity::Stopping) && !has_more
         };
-        while now >= *wake_at {
-            match retirement.next(origin + now, now >= self.deploy_at, remaining) {
-                Step::Wait(until) => *wake_at = until - origin,
-                Step::Retire => self.retired_at = Some(now),
-                Step::Empty => self.is_emptying = true,
-                Step::End => return process.kill(now, dice),
-            }
+        let may_end =
+            world.is_retired && world.now >= self.afterwork_until && self.objects.iter().all(is_done);
+        if may_end && world.process.reaped_at.is_none() {
+            world.process.kill(world.now, world.dice);
+        }
+    }
+
+    /// For an object that serves in a retired process.
+    fn depart(object: &mut Object, world: &World, deadline: Duration) -> Option<Manner> {
+        let (now, resident) = (world.origin + world.now, &world.process.residents[object.number]);
+        let departure = object.departure.get_or_insert(Departure::new(now, world.origin + deadline));
+        let at_once = if world.now < deadline { Manner::Trial(Trial::BRIEF) } else { Manner::Forced };
+        if !object.held_calls.is_empty() {
+            return Some(at_once);
+        }
+        let doing = match (resident.work(world.now), resident.calls_in_flight()) {
+            (Work::Promised, _) => Doing::OldWork,
+            (_, 0) => Doing::Nothing,
+            _ => Doing::NewWork,
+        };
+        object.serves_on |= doing != Doing::Nothing;
+        match departure.next(now, doing) {
+            Step::Serve(_) | Step::BeginRound => None,
+            Step::Pause => Some(at_once),
+            Step::Try(trial) => Some(Manner::Trial(trial)),
+            Step::Force => Some(Manner::Forced),
         }
     }
 
@@ -246,22 +256,24 @@ impl<'a> Run<'a> {
         if world.dice.per_mille(object.call_rate) && !world.process.is_dead() {
             let id = world.runs.len();
             world.runs.push(0);
-            match is_open && self.retired_at.is_none() {
+            match is_open && (!world.is_retired || object.serves_on) {
                 true => world.send(number, id, false),
                 false => object.held_calls.push(id),
             }
         }
 
         let [evicted_at, outgrown_at] = &mut self.own_times[number];
-        let is_wanted =
-            object.is_worth_keeping || object.has_guests || self.is_emptying || !object.held_calls.is_empty();
-        if now >= *evicted_at || world.has_ended() || self.retired_at.is_some() && is_wanted {
-            object.leave(world, false);
+        let deadline = self.deploy_at.saturating_add(self.time_for_work);
+        if now >= *evicted_at || world.has_ended() {
+            object.leave(world, Manner::Forced);
+        } else if world.is_retired && matches!(object.phase, Phase::Serving) {
+            Self::depart(object, world, deadline).inspect(|manner| object.leave(world, *manner));
         } else if now >= *outgrown_at && matches!(object.phase, Phase::Serving) {
             *outgrown_at = now + world.dice.millis(0..3000);
-            object.leave(world, true);
+            object.leave(world, Manner::Optional);
         }
-        if self.retired_at.is_some() && matches!(object.phase, Phase::Leaving(_)) {
+        let is_forced = object.manner() == Some(Manner::Forced);
+        if world.is_retired && (is_forced || object.manner() == Some(Manner::Optional) && now >= deadline) {
             object.needed_since.get_or_insert(now);
         }
         object.step(world)?;
@@ -277,6 +289,6 @@ impl<'a> Run<'a> {
             object.listed_at.is_none_or(|then| then == written),
             "an object ran after its sockets were listed",
         )?;
-        ensure(now < self.deploy_at.saturating_add(LONGEST_STALL), "old code stayed after a deploy")
+        ensure(now < deadline.saturating_add(LONGEST_STALL + WORK_LIMIT), "old code stayed after a deploy")
     }
 }

@@ -4,7 +4,8 @@
 use std::time::{Duration, Instant};
 
 use leasehold_objects::handover::{
-    Action, Activity, CALL_GRACE, DEADLINE, Facts, HandOver, LONGEST_STALL, Task, Work,
+    Action, Activity, CALL_GRACE, DEADLINE, Departure, Facts, HandOver, LONGEST_STALL, Manner, Task,
+    WORK_LIMIT, Work,
 };
 
 use super::{
@@ -19,7 +20,7 @@ const NEXT_HOME: Duration = Duration::from_secs(2);
 pub struct Leaving {
     hand_over: HandOver,
     began: Duration,
-    is_optional: bool,
+    manner: Manner,
     wake_at: Option<Duration>,
     /// Its present task, and when that ends unless it is an order.
     task: Option<(Task, Duration)>,
@@ -48,6 +49,9 @@ pub struct Object {
     /// In a thousand steps, how often it is called. Only an order moves one that never is.
     pub call_rate: u64,
     pub held_calls: Vec<usize>,
+    pub departure: Option<Departure>,
+    /// Whether it takes calls though its process is retired.
+    pub serves_on: bool,
     /// Since when a move or a deploy has held its calls.
     pub needed_since: Option<Duration>,
     /// Whether it could still take calls when a move began.
@@ -94,16 +98,16 @@ impl World<'_> {
 }
 
 impl Object {
-    pub fn leave(&mut self, world: &World, is_optional: bool) {
+    pub fn leave(&mut self, world: &World, manner: Manner) {
         if matches!(self.phase, Phase::Serving) {
             self.phase = Phase::Leaving(Box::new(Leaving {
                 hand_over: HandOver::new(
                     world.origin + world.now,
                     world.process.residents[self.number].calls_in_flight(),
-                    is_optional,
+                    manner,
                 ),
                 began: world.now,
-                is_optional,
+                manner,
                 wake_at: None,
                 task: None,
                 tasks: 0,
@@ -117,6 +121,10 @@ impl Object {
     /// `None` unless it is leaving.
     pub fn activity(&self) -> Option<Activity> {
         if let Phase::Leaving(leaving) = &self.phase { Some(leaving.hand_over.activity()) } else { None }
+    }
+
+    pub fn manner(&self) -> Option<Manner> {
+        if let Phase::Leaving(leaving) = &self.phase { Some(leaving.manner) } else { None }
     }
 
     pub fn hear(&mut self, world: &World, order: &Order, has_succeeded: bool) {
@@ -145,7 +153,7 @@ impl Object {
     pub fn check_breaking_off(&self, world: &World) -> Check {
         let Phase::Leaving(leaving) = &self.phase else { return Ok(()) };
         let is_excused = world.process.reaped_at.is_some();
-        let is_optional = leaving.is_optional && self.needed_since.is_none();
+        let is_optional = leaving.manner == Manner::Optional && self.needed_since.is_none();
         ensure(is_excused || !is_optional, "a hand-over that could wait broke something off")
     }
 
@@ -166,7 +174,10 @@ impl Object {
             }
             _ => {}
         }
-        let is_late = self.needed_since.is_some_and(|since| world.now > since + LONGEST_STALL - NEXT_HOME);
+        let on_trial_since = matches!(leaving.manner, Manner::Trial(_)).then_some(leaving.began);
+        let is_late = on_trial_since
+            .or(self.needed_since)
+            .is_some_and(|since| world.now > since + LONGEST_STALL - NEXT_HOME);
         ensure(!is_late, "a hand-over missed its deadline")?;
         loop {
             let facts = self.facts(world);
@@ -194,6 +205,7 @@ impl Object {
             needed_since: self.needed_since.map(|since| world.origin + since),
             calls: resident.calls_in_flight(),
             has_promised_calls: resident.calls.iter().any(|call| call.is_awaited),
+            has_open_calls: resident.calls_in_flight() > 0,
             turnover: 2 * resident.calls_ever - u64::from(resident.calls_in_flight()),
             must_stay: world.is_hold_open && !world.is_retired,
             has_sockets: self.has_socket,
@@ -258,6 +270,14 @@ impl Object {
                 ensure(!(has_time && is_called), "a step of another object's work was cut")?;
                 let is_alone = world.is_hold_open && !world.is_retired && self.was_open_to_hold;
                 ensure(!(has_time && is_alone), "an object left while another's work could still call it")?;
+                // Only a process that has answered nothing loses its trial.
+                let is_silent = !keeps_up && now >= leaving.began + WORK_LIMIT;
+                let is_spared = matches!(leaving.manner, Manner::Trial(_)) && self.needed_since.is_none();
+                let is_busy = work == Work::Promised || resident.calls_in_flight() > 0;
+                ensure(
+                    !(is_spared && is_busy) || is_ending || is_silent,
+                    "a trial cut a call or promised work",
+                )?;
                 let has_work = self.has_socket || !resident.calls.is_empty() || work.is_pending();
                 resident.calls.clear();
                 if self.has_socket && !self.has_guests && !is_ending {
@@ -276,7 +296,7 @@ impl Object {
                     Mood::Slow(pause) => is_blocked || pause > Duration::from_millis(150),
                     _ => true,
                 };
-                let is_needed = self.needed_since.is_some();
+                let is_needed = self.needed_since.is_some() || matches!(leaving.manner, Manner::Trial(_));
                 ensure(
                     is_ending || is_frozen || is_needed && is_stuck,
                     format!("a needless kill: {reason}"),
@@ -285,7 +305,15 @@ impl Object {
                 world.has_killed = true;
             }
             Action::CallOff => {
-                let stands = resident.is_granted && !leaving.is_cut && !world.process.owes_answer_for(object);
+                // A look that is left behind changes nothing.
+                let is_looking = matches!(leaving.task, Some((Task::Look, _)));
+                let stands = resident.is_granted
+                    && !leaving.is_cut
+                    && (is_looking || !world.process.owes_answer_for(object));
+                if let (Manner::Trial(_), Some(departure)) = (leaving.manner, &mut self.departure) {
+                    departure.called_off(world.origin + now, now - leaving.began);
+                }
+                self.serves_on = world.is_retired;
                 ensure(stands, "a hand-over was called off too late")?;
                 self.phase = Phase::Serving;
                 self.held_calls.drain(..).for_each(|id| world.send(object, id, false));

@@ -2,6 +2,7 @@
 //! data. Every answer is checked, and one wrong answer ends the benchmark with no figures.
 
 mod counters;
+mod deploy;
 mod features;
 mod fleet;
 mod floor;
@@ -60,6 +61,8 @@ enum Measure {
     RestoreOnTwo,
     /// Sales open beside other tenants, in 1 and 10 s, on 5 and 20 nodes (only when named)
     Opening,
+    /// A shop with 10,000 open objects gets new code at 70% load, with and without work in flight (only when named)
+    Deploy,
     /// Many tenants at rising rates on one cluster, and then a node dies (only when named)
     Climb,
     /// Many tenants, with a chat on WebSockets (only when named)
@@ -97,7 +100,7 @@ impl Measure {
     fn suits(self, system: &System) -> bool {
         match system {
             System::Leasehold(_) => true,
-            System::Peer => self.app().is_none() && self != Self::Opening,
+            System::Peer => self.app().is_none() && !matches!(self, Self::Opening | Self::Deploy),
             System::Floor => self.app().is_some_and(|app| app != App::Orders) && self != Self::Climb,
         }
     }
@@ -181,6 +184,7 @@ impl Bench {
             let nodes = usize::from(self.nodes.first().copied().unwrap_or(3));
             let node_cores = match measure {
                 Measure::Opening => self.openings.node_cores.into(),
+                Measure::Deploy => nodes * deploy::NODE_CORES,
                 _ => measure.app().map_or(6, |_| nodes * many_tenants::NODE_CORES),
             };
             let cores = Cores::split(&cores, node_cores)?;
@@ -267,6 +271,7 @@ impl Bench {
                 }
                 Ok(figures)
             }
+            Measure::Deploy => deploy::in_mid_sale(contender, rate).await,
             Measure::SlowStore => on_sale::with_slow_store(contender, rate).await,
             Measure::Tail => on_sale::tail(contender, rate).await,
             Measure::Failover => on_sale::failover(contender, rate).await,

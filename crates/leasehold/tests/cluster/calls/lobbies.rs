@@ -38,7 +38,7 @@ async fn an_object_hears_of_a_client_that_left_while_it_was_moving() {
         sleep(Duration::from_secs(1)).await;
         drop(socket);
     };
-    tokio::join!(fleet.deploy(lobbies(2)), leave);
+    tokio::join!(fleet.deploy(lobbies(2).immediately()), leave);
     until(&app, "/notes/notes", json!(["left"])).await;
 }
 
@@ -113,7 +113,7 @@ async fn the_hibernation_hook_runs_again_after_a_call() {
     let mut socket = app.websocket("/hooked-slow").await;
     app.get("/other/interrupt").await.ok();
     let _keeps_other_in_use = app.websocket("/other").await;
-    fleet.deploy(lobbies(2)).await;
+    fleet.deploy(lobbies(2).immediately()).await;
     assert_eq!(ask(&mut socket, "add").await[0], 2);
 }
 
@@ -133,7 +133,7 @@ async fn an_object_hears_of_the_sockets_that_it_closes_while_it_is_moving() {
     let (mut polite, mut silent) = (app.websocket("/a").await, app.websocket("/b").await);
     tokio::join!(ask(&mut polite, "dismiss"), ask(&mut silent, "dismiss"));
     tokio::spawn(polite.count());
-    fleet.deploy(lobbies(2)).await;
+    fleet.deploy(lobbies(2).immediately()).await;
     until(&app, "/notes/notes", json!(["left", "left"])).await;
 }
 
@@ -159,7 +159,7 @@ async fn work_that_waits_for_a_sockets_reply_outlasts_a_deploy() {
     };
     tokio::join!(fleet.deploy(lobbies(2)), reply);
     let notes = app.get_when_served("/notes/notes").await.json();
-    expected_failure("the work was cut", async { assert_eq!(notes[0], "sold", "the work was cut") }).await;
+    assert_eq!(notes[0], "sold");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -168,7 +168,7 @@ async fn the_hibernation_hook_runs_again_after_each_of_several_calls() {
     let mut socket = app.websocket("/hooked-brief").await;
     app.get("/other/interruptTwice").await.ok();
     let _keeps_other_in_use = app.websocket("/other").await;
-    fleet.deploy(lobbies(2)).await;
+    fleet.deploy(lobbies(2).immediately()).await;
     assert_eq!(ask(&mut socket, "add").await[0], 3);
 }
 

@@ -93,7 +93,7 @@ async fn a_deploy_lets_requests_finish_and_their_later_calls_reach_the_new_code(
     let processes = fleet.nodes[0].process.runtimes();
     let deploy = async {
         sleep(Duration::from_millis(200)).await;
-        fleet.deploy(app(2).again()).await
+        fleet.deploy(app(2).again().immediately()).await
     };
     let (later, cut, new) =
         tokio::join!(call(&old, "/later/a?with=5000"), call(&old, "/wait/b?with=20000"), deploy);
@@ -197,7 +197,7 @@ async fn a_stream_that_a_deploy_cuts_is_an_error_to_its_reader() {
             (call(&old, "/where/b").await["count"] == 1).then_some(())
         })
         .await;
-        fleet.deploy(app(2).again()).await
+        fleet.deploy(app(2).again().immediately()).await
     };
     let (reply, new) = tokio::join!(old.get("/copy/a?with=b"), deploy);
     let count = new.get_when_served("/where/b").await.json()["count"].clone();

@@ -121,9 +121,12 @@ impl Shop {
         Script::new(name, include_str!("chains.js")).set("compatibility_date", json!("2026-12-01"))
     }
 
+    fn bound(&self, name: &str, version: u32) -> Script {
+        self.bindings.iter().cloned().fold(Self::script(name).var("VERSION", version), Script::binding)
+    }
+
     async fn deploy(&self, name: &str, version: u32) {
-        let script = Self::script(name).var("VERSION", version);
-        self.fleet.deploy(self.bindings.iter().cloned().fold(script, Script::binding)).await;
+        self.fleet.deploy(self.bound(name, version)).await;
     }
 
     /// Orders come in at the last node, from a while before `change` until it has ended.
@@ -170,7 +173,10 @@ impl Shop {
     }
 
     async fn sell_these_through(&self, draw: impl Fn(u32, &mut StdRng) -> Order, change: impl Future) {
-        let orders = self.take_orders(draw, change).await;
+        self.check_paid(&self.take_orders(draw, change).await).await;
+    }
+
+    async fn check_paid(&self, orders: &[Order]) {
         let (app, cuts) = (self.app(), self.cuts());
         assert!(cuts.is_empty(), "work was cut: {cuts:#?}");
         for cart in 0..CARTS {
@@ -286,7 +292,7 @@ fn confirmed_by_webhook(id: u32, dice: &mut StdRng) -> Order {
     Order { id, cart, via, chain: json!([[kind, at]]) }
 }
 
-/// The desk is of another function, and stays. It is reserved, since it brings the cart new orders.
+/// The desk is of another function, and stays. It brings the cart new orders, so a hold would reserve it.
 #[tokio::test]
 async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast_a_deploy() {
     let shop = Shop::on(Fleet::start(1, 1).await).await;
@@ -318,7 +324,7 @@ async fn payments_that_wait_for_webhooks_at_an_object_that_brings_orders_outlast
     };
     tokio::join!(shop.deploy("shop", 1), bank);
     orders.push(waiting);
-    shop.expect_unpaid(&orders, BY_DEPLOY).await;
+    shop.check_paid(&orders).await;
 }
 
 #[tokio::test]
@@ -352,13 +358,13 @@ async fn long_payments_outlast_hand_overs_that_follow_each_other() {
     shop.sell_these_through(paid_at_a_slow_ledger, deploys).await;
 }
 
-/// The carts' time runs while the ledgers' hand-over holds their calls.
+/// The carts' time runs while the ledgers' hand-over holds their calls. Only forced ones begin at known times.
 #[tokio::test]
 async fn long_payments_outlast_hand_overs_that_overlap() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
     let deploy_after = async |seconds, name| {
         sleep(Duration::from_secs(seconds)).await;
-        shop.deploy(name, 1).await;
+        shop.fleet.deploy(shop.bound(name, 1).immediately()).await;
     };
     let deploys = join_all([deploy_after(0, "books"), deploy_after(3, "shop")]);
     shop.expect_unpaid(&shop.take_orders(paid_at_a_slow_ledger, deploys).await, BY_DEPLOY).await;

@@ -140,9 +140,10 @@ async fn no_message_after_a_deploy_reaches_old_code() {
             app.get(&format!("/{version}/slowly/60000")).await;
             std::future::pending().await
         };
+        let next = if version == 1 { things(version) } else { things(version).immediately() };
         tokio::select! {
             () = long_poll => {}
-            _ = cluster.deploy(things(version).again()) => {}
+            _ = cluster.deploy(next.again()) => {}
         }
         // The socket closes if that call came in time to be cut.
         let answer = exchange(&mut socket).await;

@@ -9,6 +9,7 @@ mod deploys;
 mod gate;
 mod idle_writes;
 mod large;
+mod leaving;
 mod measure;
 mod moves;
 mod neighbours;

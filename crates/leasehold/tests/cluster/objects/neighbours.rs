@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use leasehold_testbed::{Launch, Minio, expected_failure};
+use leasehold_testbed::{Launch, Minio};
 use tokio::time::sleep;
 
 use super::{
@@ -96,8 +96,7 @@ async fn a_job_that_keeps_ordering_does_not_keep_a_cart_busy_up_to_its_cut() {
     eventually("all is paid", async || (call(&app, "/cart/owed").await == 0).then_some(())).await;
 }
 
-/// A cart that waits for the bank might be waiting for the job, so it takes the job's orders up to its cut.
-/// The job outlasts any deploy, and a payment takes longer than the two hand-overs may lie apart.
+/// A cart that waits for the bank might be waiting for the job. That outlasts any deploy, so the cart has to leave before it.
 #[tokio::test]
 async fn a_job_that_keeps_ordering_has_its_last_orders_paid_through_a_slow_bank() {
     let shops = Shops::start().await;
@@ -105,12 +104,7 @@ async fn a_job_that_keeps_ordering_has_its_last_orders_paid_through_a_slow_bank(
     let script = || shops.script("job", CURRENT).binding(banks.clone());
     let app = shops.fleet.deploy(script()).await;
     deploy_over_a_job(&app, "6000/bank", shops.fleet.deploy(script().again())).await;
-    let owed = call(&app, "/cart/owed").await.as_u64().unwrap();
-    assert!(owed <= 50, "more than its last five seconds' orders are unpaid: {owed}");
-    expected_failure("its last orders are unpaid", async {
-        assert!(owed == 0, "its last orders are unpaid")
-    })
-    .await;
+    eventually("all is paid", async || (call(&app, "/cart/owed").await == 0).then_some(())).await;
 }
 
 async fn deploy_over_a_job(app: &App, orders: &str, deploy: impl Future) {
@@ -143,7 +137,6 @@ async fn an_answer_that_is_left_unread_does_not_stall_a_drain() {
     }
 }
 
-/// A hand-over can't tell the call that the work waits for from a new order.
 #[tokio::test]
 async fn work_that_waits_for_a_call_from_outside_outlasts_a_deploy() {
     let shops = Shops::start().await;
@@ -156,8 +149,7 @@ async fn work_that_waits_for_a_call_from_outside_outlasts_a_deploy() {
         app.get_when_served("/cart/webhook").await;
     };
     tokio::join!(shops.redeploy("webhook"), bank);
-    let is_paid = call(&app, "/cart/state").await["state"] == "paid";
-    expected_failure("the order is unpaid", async { assert!(is_paid, "the order is unpaid") }).await;
+    assert_eq!(call(&app, "/cart/state").await["state"], "paid");
 }
 
 #[tokio::test]

@@ -271,16 +271,14 @@ async fn a_deploy_lets_work_finish_that_waits_for_its_objects_own_alarm() {
     assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
-/// A leaving object starts only one more alarm.
 #[tokio::test]
 async fn a_deploy_lets_work_finish_that_waits_for_two_of_its_objects_alarms() {
     let shops = Shops::start().await;
     let app = shops.deploy(&["batches"], CURRENT).await.remove(0).1;
     order(&app, "batches", "0").await;
     redeploy_while_visited(&shops, "batches", &app).await;
-    let is_paid = state(&app).await["state"] == "paid";
-    assert_eq!(cuts(&shops.fleet.nodes[0]), usize::from(!is_paid));
-    expected_failure("the order is unpaid", async { assert!(is_paid, "the order is unpaid") }).await;
+    assert_eq!(state(&app).await["state"], "paid");
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
 /// Each alarm leaves promised work behind, so the object has some whenever the next is due.

@@ -224,7 +224,7 @@ async fn a_field_handler_or_rule_that_nothing_reads_is_named(project: Project) {
     let mut config = plain;
     config["observability"] = json!({ "logs": { "enabled": false, "destinations": ["archive"] } });
     config["routes"] = json!([{ "pattern": "example.com", "custom_domain": true, "previews_enabled": true }]);
-    let next = json!({ "limits": { "next_year": 1 }, "code_update_strategy": { "mode": "deferred", "max_delay": 5 } });
+    let next = json!({ "limits": { "next_year": 1 } });
     config["unsafe"] = json!({ "metadata": next });
     project.configure("shop", config);
     project.folder.write("public/_redirects", "/old /new\n/older /new 301!");
@@ -233,7 +233,7 @@ async fn a_field_handler_or_rule_that_nothing_reads_is_named(project: Project) {
         .write("index.js", "export class Cart {} export default { fetch() {}, email() {}, trace() {} };");
     let printed = project.run("deploy").await;
     for said in [
-        "code_update_strategy, limits.next_year, observability.logs.destinations.",
+        "limits.next_year, observability.logs.destinations.",
         "Skipped in _redirects: line 2",
         "never calls these handlers: trace.",
     ] {

@@ -1,0 +1,229 @@
+//! Carries out a [`Departure`]: an object that is no longer wanted in its process leaves by itself, and waits for no other.
+//!
+//! ```text
+//!                ┌─ has work ──▶ serves on ◀── called off ──┐
+//! sent off ──────┤                   └────────▶ a trial ────┴──▶ its next home
+//!                ├─ is in use ─────────────────────▲
+//!                └─ neither ──▶ closed: it goes with its process, or at its next call or alarm
+//! ```
+//!
+//! An abort takes a process over a millisecond, so thousands of idle objects get none. A *closed* object takes no call where it is.
+
+use std::{
+    future::pending,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+use futures::FutureExt;
+use leasehold_model::catalog::CodeUpdate;
+use leasehold_runtime::Order;
+use tokio::time::{sleep, sleep_until, timeout};
+
+use super::{Grant, State, life::Stay};
+use crate::{
+    handover::{Departure, Doing, Manner, Step, Trial, WORK_LIMIT, WORK_PATIENCE, Work},
+    host::Host,
+    target::Target,
+    timers::now_ms,
+};
+
+/// An alarm that falls due this soon must find the object in its next process.
+const ALARM_NOTICE: Duration = Duration::from_millis(2000);
+/// The same for one that is closed already. It then goes half way to its alarm, since its process may have ended by then.
+const LEAST_ALARM_NOTICE: Duration = Duration::from_millis(200);
+/// How long a look holds the object's next alarm back. It outlasts the time to the next look.
+const ALARM_PAUSE: Duration = Duration::from_secs(1);
+/// A process that takes longer to answer is left to a trial, which can tell if it is stuck.
+const ASK_PATIENCE: Duration = Duration::from_millis(500);
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+
+/// An object's open calls and streams, by the round of its [`Departure`] in which they began. Each holds its count once more.
+#[derive(Default)]
+pub(super) struct OpenCalls {
+    new: Arc<()>,
+    old: Weak<()>,
+}
+
+impl OpenCalls {
+    pub fn add(&self) -> Arc<()> {
+        self.new.clone()
+    }
+
+    pub fn any(&self) -> bool {
+        self.any_old() || Arc::strong_count(&self.new) > 1
+    }
+
+    fn any_old(&self) -> bool {
+        self.old.strong_count() > 0
+    }
+
+    fn begin_round(&mut self) {
+        if !self.any_old() {
+            self.old = Arc::downgrade(&std::mem::take(&mut self.new));
+        }
+    }
+}
+
+impl Grant {
+    /// Has the object leave this process, if it is there. It may serve on for its work until the deadline.
+    pub fn send_off(&self, from: &Host, deadline: Instant) {
+        let mut state = self.state.lock();
+        if state.placement.as_ref().is_some_and(|at| std::ptr::eq(at.host(), from))
+            && state.sent_off.is_none()
+        {
+            state.sent_off = Some(deadline);
+            drop(state);
+            self.phase_changed.notify_waiters();
+        }
+    }
+
+    pub fn add_open_call(&self) -> Arc<()> {
+        self.state.lock().open_calls.add()
+    }
+}
+
+impl Stay<'_> {
+    /// Resolves when the object's calls are to be held, because it has been sent off or its process is retired.
+    pub async fn depart(&self, departure: &mut Option<Departure>) -> Manner {
+        tokio::select! {
+            () = self.host().runner.retired() => {}
+            () = self.grant.until(|state| state.sent_off.is_some()) => {}
+        }
+        let departure = departure.get_or_insert_with(|| self.new_departure());
+        Box::pin(self.serve_until_free(departure)).await
+    }
+
+    pub fn new_departure(&self) -> Departure {
+        let (now, sent_off) = (Instant::now(), self.grant.state.lock().sent_off);
+        Departure::new(now, sent_off.unwrap_or(now + self.time_for_work()))
+    }
+
+    /// The hand-over for an object that is wanted elsewhere now. `None` unless it is departing, and may still take calls here.
+    pub fn first_trial(&self) -> Option<Manner> {
+        let has_time = !self.time_for_work().is_zero();
+        let state = self.grant.state.lock();
+        let may_stay = state.is_departing()
+            && state.ajar.is_some()
+            && state.sent_off.is_none_or(|it| Instant::now() < it);
+        (may_stay && has_time).then_some(Manner::Trial(Trial::BRIEF))
+    }
+
+    /// From now on. A later change of the catalog may shorten a departure.
+    fn time_for_work(&self) -> Duration {
+        let catalog = self.node.member.catalog();
+        let is_immediate = Target::code_update(&catalog, self.key().namespace) == Some(CodeUpdate::Immediate);
+        if is_immediate && self.is_outdated(&catalog) { Duration::ZERO } else { WORK_PATIENCE }
+    }
+
+    async fn serve_until_free(&self, departure: &mut Departure) -> Manner {
+        let at_once = |departure: &Departure| {
+            self.first_trial().filter(|_| Instant::now() < departure.deadline()).unwrap_or(Manner::Forced)
+        };
+        if !self.grant.state.lock().serves_on && self.is_in_use() {
+            return at_once(departure);
+        }
+        let mut staying = None;
+        while self.grant.is_ajar() {
+            departure.hasten(Instant::now() + self.time_for_work());
+            let turnover = self.grant.state.lock().turnover;
+            let is_stuck = async {
+                sleep(ASK_PATIENCE).await;
+                while !self.is_in_use() && Instant::now() < departure.deadline() {
+                    sleep(ASK_PATIENCE).await;
+                }
+            };
+            let (doing, work) = tokio::select! {
+                found = self.doing(departure.round()) => found,
+                () = is_stuck => return at_once(departure),
+            };
+            if doing != Doing::Nothing && staying.is_none() {
+                let awaiting = self.agent.get().map(|it| it.await_until(departure.deadline() + WORK_LIMIT));
+                staying = Some((awaiting, self.host().crowd.count_staying()));
+                self.grant.state.lock().serves_on = true;
+            }
+            match departure.next(Instant::now(), doing) {
+                Step::Serve(until) => sleep_until(until.min(Instant::now() + CHECK_EVERY).into()).await,
+                Step::BeginRound => self.grant.state.lock().open_calls.begin_round(),
+                Step::Try(trial) => return Manner::Trial(trial),
+                Step::Force => return Manner::Forced,
+                Step::Pause if self.is_in_use() => return at_once(departure),
+                Step::Pause if self.close(turnover) => {
+                    drop(staying);
+                    return self.wait_closed(work).await;
+                }
+                Step::Pause if Instant::now() >= departure.deadline() => return Manner::Forced,
+                Step::Pause => {}
+            }
+        }
+        match timeout(ASK_PATIENCE, self.work()).await {
+            Ok(work) if !self.is_in_use() && self.grant.calls() == 0 => self.wait_closed(work).await,
+            _ => Manner::Forced,
+        }
+    }
+
+    async fn doing(&self, round: Option<Instant>) -> (Doing, Work) {
+        let (host, ago) = (self.host(), round.map_or(Duration::ZERO, |began| began.elapsed()));
+        let old = self.grant.work(host, ago).await;
+        let is_all = round.is_none() || old == Work::Promised;
+        let work = if is_all { old } else { self.grant.work(host, Duration::ZERO).await };
+        // Alarms that follow each other would leave no moment without work.
+        if work == Work::Promised && self.object.alarm().is_some() {
+            drop(host.orders.change_grant(Order::PauseAlarms(*self.key(), ALARM_PAUSE)));
+        }
+        let has_calls = self.grant.calls() > 0 || self.has_promised_calls();
+        let state = self.grant.state.lock();
+        let doing = if old == Work::Promised || state.open_calls.any_old() {
+            Doing::OldWork
+        } else if work == Work::Promised || has_calls || state.open_calls.any() {
+            Doing::NewWork
+        } else {
+            Doing::Nothing
+        };
+        (doing, work)
+    }
+
+    /// Whether a caller, a socket or an alarm would soon need it in its next process.
+    fn is_in_use(&self) -> bool {
+        let is_visited = |closed, state: &State| state.visits > state.promised_calls + closed;
+        is_visited(self.guests.closed(), &self.grant.state.lock())
+            || self.until_alarm().is_some_and(|time| time < LEAST_ALARM_NOTICE)
+    }
+
+    fn until_alarm(&self) -> Option<Duration> {
+        self.object.alarm().map(|at_ms| Duration::from_millis(at_ms.saturating_sub(now_ms())))
+    }
+
+    /// Fails if a call has begun or ended since `turnover`, and so may have left work.
+    fn close(&self, turnover: u64) -> bool {
+        let mut state = self.grant.state.lock();
+        let is_unchanged = state.turnover == turnover;
+        state.ajar.take_if(|_| is_unchanged).is_some()
+    }
+
+    /// Background work may go on while nothing waits for the object.
+    async fn wait_closed(&self, work: Work) -> Manner {
+        if work.is_pending() {
+            let _staying = self.host().crowd.count_staying();
+            let is_wanted = async {
+                while self.may_finish_work() && self.until_alarm().is_none_or(|time| time > ALARM_NOTICE) {
+                    sleep(CHECK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = is_wanted => {}
+                _ = timeout(WORK_PATIENCE, self.grant.until_work_is_done()) => {}
+            }
+            return Manner::Forced;
+        }
+        if self.files_to_keep.lock().is_some() || !self.guests.is_empty() {
+            return Manner::Forced;
+        }
+        self.keeps_process.lock().take();
+        match self.until_alarm() {
+            Some(time) => sleep(time - ALARM_NOTICE.min(time / 2)).map(|()| Manner::Forced).await,
+            None => pending().await,
+        }
+    }
+}
