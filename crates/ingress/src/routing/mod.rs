@@ -53,3 +53,8 @@ impl Routing {
         routing
     }
 }
+
+fn off(what: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("ROUTING_OFF").unwrap_or_default());
+    OFF.contains(what)
+}

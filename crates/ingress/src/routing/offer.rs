@@ -138,6 +138,10 @@ impl Routing {
         if offer.favour.is_some_and(|favour| !self.would_do(favour, target, is_crowded)) {
             return NO_PROCESS;
         }
+        if !self.runtimes.is_warm(target.version) && !self.runtimes.is_starting(target.version) {
+            let is_owner = self.member.owners_of(target.tenant.group).contains(self.member.address());
+            metrics::counter!("leasehold_trace_total", "why" => if offer.favour.is_some() { "s:favour" } else if is_owner { "s:owner" } else { "s:other" }).increment(1);
+        }
         // A crowd should hear at once that it is one.
         let wait_ms = if is_crowded && offer.wait_ms == WAITS_MS[0] { 0 } else { offer.wait_ms };
         match timeout(Duration::from_millis(wait_ms), self.prepare(target)).await {

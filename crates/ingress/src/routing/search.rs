@@ -118,6 +118,7 @@ impl Routing {
                 outcome = search.offer(node, favour) => outcome,
                 Some(site) = search.hedge(node, &others) => return Ok(Some(diverted(site, "quicker"))),
             };
+            if !matches!(outcome, Outcome::Taken) { counter!("leasehold_trace_total", "why" => match outcome { Outcome::Passed if favour.is_some() => "nofavour", Outcome::Passed => "passed", Outcome::Busy => "busy", Outcome::Swamped => "swamped", _ => "news" }).increment(1); }
             match outcome {
                 Outcome::Taken if favour.is_some() => return Ok(Some(diverted(site, "less_delayed"))),
                 Outcome::Taken => return Ok(Some(site)),
@@ -127,6 +128,7 @@ impl Routing {
                 Outcome::News => return Ok(None),
             }
         }
+        counter!("leasehold_trace_total", "why" => "refused").increment(1);
         Err(OVERLOADED)
     }
 
@@ -141,6 +143,8 @@ impl Routing {
     pub(super) fn lag_of(&self, site: &Site) -> Option<Lag> {
         let (me, now) = (self.member.address(), Instant::now());
         match site {
+            _ if super::off("lag") => None,
+            Site::Here if super::off("entry") => None,
             Site::At(node) => self.delays.lag_of(&node.address, now),
             Site::Here => {
                 self.delays.hear(me, self.runtimes.core_delay(), now);
@@ -156,6 +160,7 @@ impl Routing {
     /// Whether a late answer may be no fault of the node that was asked. One that has lost a cut knows better.
     fn doubts_its_timeouts(&self) -> bool {
         (self.runtimes.core_delay().wait() > Delay::TARGET || self.delays.is_region_slow(Instant::now()))
+            && !super::off("doubt")
             && self.is_region_large()
             && self.member.is_ready()
     }
@@ -180,6 +185,9 @@ impl Search<'_> {
     async fn offer(&self, node: &Arc<Node>, favour: Option<Favour>) -> Outcome {
         if self.routing.is_down(node) {
             return Outcome::Passed;
+        }
+        if super::off("offer") {
+            return Outcome::Taken;
         }
         leasehold_timing::enter(Phase::Choosing);
         // Waiting for silence also has the node pinged, so that later requests know not to ask it.
@@ -217,6 +225,7 @@ impl Search<'_> {
                 Verdict::Late if favour.is_some() => return Outcome::Passed,
                 Verdict::Late if routing.doubts_its_timeouts() => Outcome::Swamped,
                 Verdict::Late | Verdict::Gone => {
+                    counter!("leasehold_trace_total", "why" => "shun").increment(1);
                     routing.shunned.add(&node.address);
                     return Outcome::Passed;
                 }
@@ -234,7 +243,7 @@ impl Search<'_> {
     /// If `asked` is slow to accept, the first of the others that has the function warm. It starts nothing.
     async fn hedge(&self, asked: &Node, others: &[Site]) -> Option<Site> {
         let routing = self.routing;
-        if !routing.is_near(asked) {
+        if !routing.is_near(asked) || super::off("hedge") {
             return None;
         }
         tokio::time::sleep(Delay::TARGET).await;
