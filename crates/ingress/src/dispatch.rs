@@ -50,8 +50,10 @@ impl Ingress {
         if !nodes.is_empty() {
             self.admission.before_forwarding(target.function).await?;
         }
-        for node in nodes {
+        let tried = nodes.len();
+        for (at, node) in nodes.into_iter().enumerate() {
             if let Some(taken) = self.forwarder.offer(&self.member, &node.address, target).await {
+                if at > 0 { metrics::counter!("leasehold_trace_total", "why" => "second").increment(1); }
                 self.homes.note_home(target.function, &node);
                 if taken.has_room && self.runtimes.is_locked_out() {
                     self.member.defer_to_peers();
@@ -59,6 +61,7 @@ impl Ingress {
                 return Ok(Some(node));
             }
         }
+        if tried > 0 && !self.runtimes.is_warm(target.version) && !self.runtimes.is_starting(target.version) { metrics::counter!("leasehold_trace_total", "why" => "start:none-took").increment(1); }
         Ok(None)
     }
 

@@ -183,6 +183,7 @@ impl Homes {
         let ran_here = || runtimes.runs_other_version(target.function, target.version);
         let can_start = member.can_start_processes() && !runtimes.is_exhausted_for(target.tenant.id);
         if runtimes.has_room() && can_start && (earns_process || ran_here() || costs_little()) {
+            if !runtimes.is_starting(target.version) { metrics::counter!("leasehold_trace_total", "why" => if earns_process { "start:rate" } else { "start:few" }).increment(1); }
             return Vec::new();
         }
         let is_able = |node: &Arc<Node>| can_start || !is_here(node);
@@ -203,6 +204,7 @@ impl Homes {
         }
         let homes = homes.min(nodes.len());
         if nodes.is_empty() || nodes[..homes].iter().any(is_here) {
+            if !runtimes.is_starting(target.version) { metrics::counter!("leasehold_trace_total", "why" => if homes > 1 { "start:wide" } else { "start:home" }).increment(1); }
             return Vec::new();
         }
         nodes.swap(0, rand::random_range(..homes));

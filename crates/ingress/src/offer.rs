@@ -51,6 +51,7 @@ impl Forwarder {
         let mut has_room = false;
         for wait_ms in WAITS_MS {
             if self.shunned.has(node) || !member.is_answering(node) {
+                metrics::counter!("leasehold_trace_total", "why" => "shunned").increment(1);
                 return None;
             }
             let offer = to_header(&Offer { function, version, wait_ms }).expect("it is plain text");
@@ -61,9 +62,10 @@ impl Forwarder {
             has_room = answer.as_ref().is_some_and(|answer| answer.headers().contains_key(HAS_ROOM));
             match answer.map(|answer| answer.status()) {
                 Some(STARTING) => {}
-                Some(NO_PROCESS) => return None,
+                Some(NO_PROCESS) => { metrics::counter!("leasehold_trace_total", "why" => "noproc").increment(1); return None }
                 Some(status) if status.is_success() => break,
                 _ => {
+                    metrics::counter!("leasehold_trace_total", "why" => "timeout").increment(1);
                     self.shunned.add(node);
                     return None;
                 }
@@ -101,6 +103,10 @@ impl Ingress {
         if let Some(target) = self.target_of(function, version)
             && self.runtimes.versions().get(version).await.is_ok_and(|code| code.assets.is_none())
         {
+            if !self.runtimes.is_warm(version) && !self.runtimes.is_starting(version) {
+                let is_owner = self.member.owners_of(target.tenant.group).contains(self.member.address());
+                metrics::counter!("leasehold_trace_total", "why" => if is_owner { "start:offer-owner" } else { "start:offer-other" }).increment(1);
+            }
             self.runtimes.book_at(0, &target.tenant, version).await?;
         }
         Ok(())
