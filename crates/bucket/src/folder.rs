@@ -82,7 +82,7 @@ fn write(root: &Path, key: &str, content: &[u8], replace: bool) -> io::Result<()
     named.map(drop).map_err(|failure| failure.error)
 }
 
-fn list(root: &Path, prefix: &str, files: &mut Vec<Listed>) -> io::Result<()> {
+fn list(root: &Path, prefix: &str, after: &str, files: &mut Vec<Listed>) -> io::Result<()> {
     let entries = match fs::read_dir(root.join(prefix)) {
         Err(error) if error.kind() == ErrorKind::NotFound && root.is_dir() => return Ok(()),
         entries => entries?.collect::<io::Result<Vec<_>>>()?,
@@ -90,8 +90,8 @@ fn list(root: &Path, prefix: &str, files: &mut Vec<Listed>) -> io::Result<()> {
     for entry in entries.into_iter().filter(|entry| entry.file_name() != STAGING) {
         let key = format!("{prefix}{}", entry.file_name().display());
         if entry.file_type()?.is_dir() {
-            list(root, &format!("{key}/"), files)?;
-        } else {
+            list(root, &format!("{key}/"), after, files)?;
+        } else if *key > *after {
             // A file that has gone since was there when the folder was read, so it is still listed.
             files.push(Listed { key, size: entry.metadata().map_or(0, |file| file.len()) });
         }
@@ -117,10 +117,14 @@ impl Store for FolderStore {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
-        let prefix = prefix.to_owned();
+        self.glance(prefix, "").await
+    }
+
+    async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
+        let (prefix, after) = (prefix.to_owned(), after.to_owned());
         self.run(move |root| {
             let mut files = Vec::new();
-            list(root, &prefix, &mut files)?;
+            list(root, &prefix, &after, &mut files)?;
             files.sort_unstable_by(|a, b| a.key.cmp(&b.key));
             Ok(files)
         })

@@ -414,6 +414,16 @@ impl Anchored {
         is_proven
     }
 
+    /// A listing shows a writer only that its own slots are there. A look would also ask for what others know: an anchor
+    /// that has just been heard of, and their objections. So that is done beside the listing, and seldom needs a request.
+    async fn fits_news(&self) -> Result<bool, BucketError> {
+        self.state.lock().objections.is_wanted = true;
+        match self.known(|known| known.unseen.is_empty()) {
+            Some(false) => self.look().await,
+            _ => Ok(self.heed_objection().await?.is_none()),
+        }
+    }
+
     /// Whether the answer that has just come, to a request that was sent in `stretch`, is the right store's.
     async fn look_after(&self, stretch: u64, written: Option<&Sample>) -> bool {
         let check = async {
@@ -532,7 +542,8 @@ impl Store for Anchored {
     }
 
     async fn glance(&self, prefix: &str, after: &str) -> Result<Vec<Listed>, BucketError> {
-        self.store.glance(prefix, after).await
+        let (files, is_clear) = futures::join!(self.store.glance(prefix, after), Box::pin(self.fits_news()));
+        if is_clear? { files } else { Err(self.unsure()) }
     }
 
     async fn written_ms(&self, key: &str) -> Result<u64, BucketError> {

@@ -41,11 +41,8 @@ pub fn after_refusal<F: Future>(get: F) -> impl Future<Output = F::Output> {
 }
 
 /// Spares `put` its look if it succeeds, and `proof` then says that the right store has the file.
-pub fn with_proof<F: Future>(
-    proof: Option<BoxFuture<'static, bool>>,
-    put: F,
-) -> impl Future<Output = F::Output> {
-    PROOF.scope(proof.into(), put)
+pub fn with_proof<F: Future>(proof: BoxFuture<'static, bool>, put: F) -> impl Future<Output = F::Output> {
+    PROOF.scope(Some(proof).into(), put)
 }
 
 pub(super) async fn is_proven() -> bool {

@@ -3,12 +3,19 @@
 //! One slow put holds up every slot after it, so a late one is sent again beside itself. That adds
 //! load just when the store may have too much, so such copies are rationed. A store that is slow, or
 //! refuses puts, gets fewer and larger ones.
+//!
+//! A store that is far has room for several puts at once, and one that is short of CPU or disks has not. They differ in
+//! whether a put that is sent beside others takes longer than one that is sent alone.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use leasehold_model::Tick;
 
-const SAMPLES: usize = 64;
+use super::samples::Samples;
+
+const LONE_SAMPLES: u32 = 16;
+/// So many puts are in flight at a store that has room.
+const MOST_AT_ONCE: f64 = 4.0;
 /// With fewer timed puts than this, none counts as late.
 const FEWEST_SAMPLES: usize = 10;
 /// Timers and schedulers are no more exact than this.
@@ -20,14 +27,13 @@ const MOST_CREDIT: u32 = 8 * COPY_COST;
 const RESERVE: u32 = 3 * COPY_COST;
 const QUICK_PUT: Duration = Duration::from_millis(100);
 const FIRST_GAP: Duration = Duration::from_millis(10);
-const LONGEST_GAP: Duration = Duration::from_millis(250);
+pub(super) const LONGEST_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Pace {
-    /// How long the latest puts took, oldest first.
-    samples: VecDeque<Duration>,
-    median: Duration,
-    p90: Duration,
+    puts: Samples<64>,
+    /// A moving average of the puts that had the log to themselves.
+    lone_put: Option<Duration>,
     credit: u32,
     /// No put is late before this, if it is longer than [`SOONEST_COPY`].
     pub harmless_delay: Duration,
@@ -37,14 +43,12 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn answered(&mut self, took: Duration) {
-        if self.samples.len() == SAMPLES {
-            self.samples.pop_front();
+    pub fn answered(&mut self, took: Duration, was_alone: bool) {
+        if was_alone {
+            self.lone_put =
+                Some(self.lone_put.map_or(took, |usual| (usual * (LONE_SAMPLES - 1) + took) / LONE_SAMPLES));
         }
-        self.samples.push_back(took);
-        let mut sorted = Vec::from_iter(self.samples.iter().copied());
-        sorted.sort_unstable();
-        (self.median, self.p90) = (sorted[sorted.len() / 2], sorted[sorted.len() * 9 / 10]);
+        self.puts.push(took);
     }
 
     pub fn saved(&mut self) {
@@ -61,22 +65,26 @@ impl Pace {
     }
 
     pub fn median(&self) -> Duration {
-        self.median
+        self.puts.median
     }
 
     pub fn is_quick(&self) -> bool {
-        self.samples.len() >= FEWEST_SAMPLES && self.median < QUICK_PUT
+        self.puts.count() >= FEWEST_SAMPLES && self.puts.median < QUICK_PUT
     }
 
-    /// A quarter of a put's time adds little to it. One quick put shows that a slow spell is over.
+    /// A quarter of a put's time adds little to it. Once puts take twice as long as a lone one, they go one at a time.
     pub fn gap(&self) -> Duration {
-        let put = self.median.min(self.samples.back().copied().unwrap_or_default());
-        self.forced_gap.max(put / 4).min(LONGEST_GAP)
+        let put = self.puts.at_best();
+        let crowding =
+            self.lone_put.filter(|lone| *lone < put).map_or(1.0, |lone| put.div_duration_f64(lone));
+        let share = (crowding.powi(leasehold_model::knob!("CROWD", 2) as i32) / f64::from(leasehold_model::knob!("PUTS", 4))).min(1.0);
+        self.forced_gap.max(put.mul_f64(share)).min(LONGEST_GAP)
     }
 
     pub fn late_after(&self) -> Option<Duration> {
         let soonest = SOONEST_COPY.max(self.harmless_delay);
-        (self.samples.len() >= FEWEST_SAMPLES).then(|| self.p90.max(self.median * 5 / 4).max(soonest))
+        (self.puts.count() >= FEWEST_SAMPLES)
+            .then(|| self.puts.p90.max(self.puts.median * 5 / 4).max(soonest))
     }
 
     /// Whether an early copy may be sent, in which case it is paid for.

@@ -94,7 +94,7 @@ impl JointGate {
     #[must_use]
     pub fn hear(&self, unsaved: &Unsaved) -> bool {
         let is_same_log = Arc::ptr_eq(&self.node, &unsaved.node);
-        if is_same_log && !flaw("hearer-goes-free") {
+        if is_same_log && leasehold_model::knob!("HEAR", 1) == 1 {
             self.heard.include(unsaved.batch);
         }
         is_same_log

@@ -12,6 +12,7 @@
 
 mod alarms;
 mod apply;
+mod budget;
 mod compact;
 mod fold;
 mod gate;

@@ -20,6 +20,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::{
     StorageNode,
     apply::Sent,
+    budget::Budget,
     outbox::{BATCH_BYTES, Batch},
     scribes::{
         courier::{Errand, ScribeLog},
@@ -28,31 +29,13 @@ use super::{
 };
 use crate::{
     format::{Framed, Record, Segment, Touched},
-    times::{EMPTY_GAP, FALLBACK_GAP, MESSAGE_COST, UNLOGGED_FOR, UNWANTED_FOR},
+    times::{EMPTY_GAP, FALLBACK_GAP, UNLOGGED_FOR, UNWANTED_FOR},
 };
 
 /// A larger batch is encoded away from other tasks.
 const INLINE_BYTES: u64 = 128 << 10;
 /// A larger one goes to no scribe, where it would delay other nodes' batches.
 const SHARED_BYTES: usize = 256 << 10;
-
-/// A token bucket, kept as the time at which it is full again.
-struct Budget {
-    full_at: Tick,
-    cost: Duration,
-    burst: Duration,
-}
-
-impl Budget {
-    fn next_put(&self) -> Tick {
-        Tick(self.full_at.0.saturating_sub(self.burst))
-    }
-
-    fn spend(&mut self, batch: &Sent) {
-        let cost = if batch.slot.is_some() { self.cost } else { self.cost.min(MESSAGE_COST) };
-        self.full_at = self.full_at.max(batch.at) + cost;
-    }
-}
 
 /// The batches since the last segment.
 #[derive(Default)]
@@ -87,8 +70,7 @@ struct Shipper {
 
 pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: UnboundedSender<Errand>) {
     let StorageNode { env, outbox, writer, options, .. } = &*node;
-    let cost = Duration::from_secs(1) / options.puts_per_second.max(1);
-    let mut budget = Budget { full_at: Tick::default(), cost, burst: cost * options.put_burst };
+    let mut budget = Budget::new(options);
     let (cuts, to_follow) = unbounded_channel();
     node.spawn(follow_log(node.clone(), to_follow));
     let (roster, old_roster, unlogged, previous, last_cut, mut last_sent) = Default::default();
@@ -120,7 +102,10 @@ pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: 
         }
         let batch = shipper.send_next().await;
         last_sent = batch.at;
-        budget.spend(&batch);
+        match batch.slot {
+            Some(_) => budget.spend_on_put(batch.at),
+            None => budget.spend_on_message(batch.at),
+        }
         drop(sent.send(batch));
     }
 }

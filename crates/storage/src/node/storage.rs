@@ -34,7 +34,7 @@ use crate::{
 pub struct Options {
     /// Segments in flight at once.
     pub window: usize,
-    /// The steady rate of segments. A lower one costs less at the store and adds latency under load.
+    /// The steady rate of segments, and of a scribe's shared slots. A lower one costs less at the store and adds latency under load.
     pub puts_per_second: u32,
     /// How many segments a node that has been quiet may send ahead of that rate.
     pub put_burst: u32,

@@ -145,7 +145,7 @@ pub struct Delivery {
 pub struct Parcel {
     pub number: Slot,
     pub frame: Bytes,
-    /// The scribe is the second in the roster, and should put halfway between the puts of the first.
+    /// The scribe is the second in the roster. Only scribes before 0.6 read this, to time their puts.
     pub is_second: bool,
 }
 

@@ -1,5 +1,7 @@
 //! A node as a scribe: it puts other nodes' batches in a shared log, and answers once they are saved.
 //!
+//! It is paced as an owner is: it puts at once while the store has room, and its slots grow as the store fills.
+//!
 //! A batch is dropped only when its owner says that its own log holds it, or the map shows that the
 //! owner is settled. Whoever settles an owner seals this log, and the scribe starts another.
 
@@ -7,7 +9,6 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -26,14 +27,11 @@ use super::{
 };
 use crate::{
     format::Framed,
-    node::{Storage, StorageNode},
+    node::{Storage, StorageNode, budget::Budget},
     times::{HIDDEN_DELAY, TIDY_AFTER, TRIM_EVERY},
 };
 
 const WINDOW: usize = 32;
-/// A scribe puts once in each such period of the wall clock, which sets its cost at 100 puts a second.
-/// A pair's periods are half a period apart, which halves a batch's wait as far as their clocks agree.
-const PERIOD_MS: u64 = 10;
 /// More than this is refused, and its owners go on without this scribe.
 const QUEUE_BYTES: usize = 8 << 20;
 /// A larger slot is encoded away from other tasks.
@@ -103,7 +101,7 @@ impl Storage {
             match batch.filter(|batch| log.number == inbox.number && batch.number >= *known) {
                 Some(_) if inbox.bytes > QUEUE_BYTES => return None,
                 Some(Parcel { number, frame, is_second }) => {
-                    inbox.is_second = is_second;
+ inbox.is_second = is_second;
                     inbox.bytes += frame.len();
                     inbox.batches.push(SharedBatch { owner, number, frame });
                     (inbox.number, if flaw("early-receipt") { Slot(0) } else { inbox.next_slot })
@@ -192,8 +190,12 @@ async fn fill(
     writer.append(SharedSlot { accounts: Vec::new(), batches: Vec::new() }.to_frame());
     let (mut last_accounts, mut had_batches, mut last_put) = (Vec::new(), false, env.now());
     let mut period_ends = last_put;
+    let mut budget = Budget::new(&node.options);
     loop {
-        env.sleep_until(period_ends.max(last_put + writer.gap())).await;
+        let due = period_ends.max(budget.next_put()).max(last_put + writer.gap());
+        if due > env.now() {
+            env.sleep_until(due).await;
+        }
         writer.unhindered().await?;
         if scribe.inbox.lock().batches.is_empty() {
             let tidy_in = last_put + TIDY_AFTER - env.now();
@@ -212,8 +214,11 @@ async fn fill(
                 mem::take(&mut inbox.bytes),
             )
         };
-        let phase = (env.wall_ms() + u64::from(scribe.inbox.lock().is_second) * PERIOD_MS / 2) % PERIOD_MS;
-        period_ends = env.now() + Duration::from_millis(PERIOD_MS - phase);
+        budget.spend_on_put(env.now());
+        if leasehold_model::knob!("TICK", 0) == 1 {
+            let phase = (env.wall_ms() + u64::from(scribe.inbox.lock().is_second) * 5) % 10;
+            period_ends = env.now() + std::time::Duration::from_millis(10 - phase);
+        }
         ledger.note(slot, &batches);
         metrics::counter!("leasehold_storage_shared_slots_total").increment(1);
         metrics::counter!("leasehold_storage_shared_batches_total").increment(batches.len() as u64);
