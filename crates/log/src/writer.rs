@@ -289,7 +289,7 @@ impl LogWriter {
 
     /// The same, over about 3 s at most. A store that deletes hundreds of files at once is slow with puts meanwhile.
     pub async fn trim_gradually(&self, below: Slot) -> Result<(), BucketError> {
-        self.trim_in_steps(below, MOST_STEPS).await
+        self.trim_in_steps(below, if leasehold_model::knob!("BULK", 0) == 1 { 1 } else { MOST_STEPS }).await
     }
 
     async fn trim_in_steps(&self, below: Slot, most_steps: usize) -> Result<(), BucketError> {

@@ -37,3 +37,11 @@ pub use service::Kind;
 pub use shares::{Share, Shares, room_in_share};
 pub use tally::{Counts, Tally};
 pub use transport::{Address, CallError, Transport};
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var(concat!("X_", $name)).map_or($default, |v| v.parse().unwrap()));
+        *V
+    }};
+}

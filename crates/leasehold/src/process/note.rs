@@ -30,6 +30,7 @@ pub async fn recall_and_keep(env: &Env, buckets: &Buckets, data: &Path) {
     }
     // A node that is refused its log bucket exits at once, and must not put the same claims back at its next start.
     let written = write_note(env, buckets, &path, None).await;
+    if leasehold_model::knob!("NOTE", 1) == 0 { return env.spawn(buckets.clone().keep_claims()); }
     env.spawn(keep_note(env.clone(), buckets.clone(), path, written));
     env.spawn(keep_slot(env.clone(), buckets.clone(), slot_path.clone()));
     env.spawn(sync_slot(env.clone(), buckets.clone(), slot_path));

@@ -172,6 +172,7 @@ pub(super) async fn list_ahead(writer: &Weak<Shared>, slot: Slot) -> Option<()> 
 
 /// For a put that was sent at `began` and has just succeeded. It says whether the right store has the slot.
 pub(super) async fn prove(writer: Weak<Shared>, slot: Slot, began: Tick) -> Option<bool> {
+    if leasehold_model::knob!("LOOKS", 0) == 1 { return None; }
     let env = writer.upgrade()?.log.env.clone();
     let answered_at = env.now();
     let (deadline, listings) = {

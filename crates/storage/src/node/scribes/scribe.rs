@@ -192,10 +192,12 @@ async fn fill(
     let (env, scribe) = (&node.env, &node.scribe);
     writer.append(SharedSlot { accounts: Vec::new(), batches: Vec::new() }.to_frame());
     let (mut last_accounts, mut had_batches, mut last_put) = (Vec::new(), false, env.now());
+    let mut period_ends = last_put;
     let mut budget = Budget::for_scribe(&node.options);
     loop {
         let is_second = scribe.inbox.lock().is_second;
         let due = budget.next_shared_put(env.now(), env.wall_ms(), is_second).max(last_put + writer.gap());
+        let due = due.max(period_ends);
         if due > env.now() {
             env.sleep_until(due).await;
         }
@@ -218,6 +220,10 @@ async fn fill(
             )
         };
         budget.spend_on_put(env.now());
+        if leasehold_model::knob!("TICK", 0) == 1 {
+            let phase = (env.wall_ms() + u64::from(is_second) * 5) % 10;
+            period_ends = env.now() + std::time::Duration::from_millis(10 - phase);
+        }
         ledger.note(slot, &batches);
         metrics::counter!("leasehold_storage_shared_slots_total").increment(1);
         metrics::counter!("leasehold_storage_shared_batches_total").increment(batches.len() as u64);
