@@ -112,7 +112,7 @@ Nothing here shows how 300 behave. [The journal](scale.md) has larger runs of ea
 | Load | At a fixed rate, rising in 30 s on a cold cluster. A client waits 2 s for an attempt, and gives up after 15 s |
 
 The machines' traffic went through tunnels, which took about half a core of each node. Their speed differs by up to twofold between runs. Each result is one run.
-[Load testing](../docs/internals/load-testing.md#many-tenants-many-machines) has the commands.
+[Load testing](../docs/internals/load-testing.md#a-whole-run-on-many-machines) has the commands.
 
 ### 30 nodes
 
