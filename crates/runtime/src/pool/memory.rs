@@ -203,6 +203,11 @@ impl Pool {
                 pooled.extend(runner.started().map(|process| (process.id(), (crew.clone(), runner.clone()))));
             }
         }
+        // An empty process for objects is no reason to end another's work. It has just been started ahead of them, and is
+        // trimmed if none come, or else it is already ending.
+        let is_empty = |it: &Runner| it.hosts_objects() && it.idle_time().is_some() && it.rest().is_none();
+        let mut lives = self.launcher.lives();
+        lives.retain(|life| !pooled.get(&life.id).is_some_and(|(_, runner)| is_empty(runner)));
         let candidate = |life: Arc<Life>| {
             let pooled = pooled.remove(&life.id);
             Candidate {
@@ -214,6 +219,6 @@ impl Pool {
                 process: (life, pooled),
             }
         };
-        self.launcher.lives().into_iter().map(candidate).collect()
+        lives.into_iter().map(candidate).collect()
     }
 }
