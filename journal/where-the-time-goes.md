@@ -193,3 +193,21 @@ on nodes that were about 75% busy.
 
 In A the heirs served after 3.5 s, but two nodes can barely carry that load. They were 92% busy over the next 15 s, work waited 20 to 29 ms for a core, and the door shed 7,909 attempts.
 So the slowest writes took 8.3 s, of which 6.3 were earlier attempts and back-off. In B, sealing took 0.57 s, against 0.25 without scribes.
+
+## Three nodes, beside 6313473
+
+`cargo xtask bench climb --no-peer --rounds 1 --seconds 12 --rate 3300 --peaks 4600`, with plain release builds in turn, on a virtual machine of 32 AMD EPYC cores. 39c601e0 has the operator's features, the timers,
+the signal of delay, shared listings and the new routing. The rows are in the order of the runs, and no answer was wrong.
+
+| Build | Peak saved writes/s | At 3,300 requests/s: CPU µs a request | Write p50, ms | Write p99 | Longest stall when a node dies, s | Seconds that the cores waited for their host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6313473 | None | 2,532 | 24 | 145 | 9.1 | 1 |
+| 39c601e0 | 751 | 2,509 | 25 | 128 | Clients gave up | 345 |
+| 6313473 | None | 2,176, while it cleared a backlog | 70 | 5,636 | 9.3 | 307 |
+| 39c601e0 | None | 2,828 | 59 | 139 | 14.6 | 205 |
+| 6313473 | None | 2,813 | 56 | 160 | 12.6 | 149 |
+| 39c601e0 | 530 | 2,322 | 23 | 84 | 9.2 | 20 |
+
+**This shows no gain and no loss.** The host was busy, and 6313473 missed 100 ms in every run, where it had 37 to 55 ms on another day. So the features' cost, of which 2% is allowed, is unmeasured too.
+
+One lead: past its peak the new build collapsed twice, once to a p99 of 21 s at 4,600 requests a second, where the old one's worst was 0.8 s. It shed 150,000 attempts in one run. The door now goes by delay, so try that commit by itself first.
