@@ -197,3 +197,9 @@ Another model read the tests that changed after this run. It found the crowds' c
 - Nothing bounds how many of those orders are refused before they are confirmed.
 - No unit test has the line at three fifths of a process's memory.
 - The expected failure for a tail's missing calls looks for four strings, and not for the events that hold them.
+
+## The second whole run
+
+It took 2,135 s at 905c3460, on a machine with little else: 9 minutes for the first stage's 2,017 tests, and 20 for the 199 timed ones, which all passed. That is 4 minutes longer than 6313473's suite.
+One test failed, for [a bug in the product](bugs/empty-process-ends-anothers-work.md) that the first run had missed by chance. No whole run has been made since its fix.
+Two timed results were over 80% of their limits: `nothing_reaches_it` at 86%, and `layouts::an_owner_dies_with_unsaved_commits` at 85%.
