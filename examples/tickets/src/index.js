@@ -1,5 +1,6 @@
 // The shop's stateless front: it validates a request and hands it to a seat map or a cart.
 
+import { failure } from "./failure.js";
 import page from "./page.html";
 import { file, receipt, recentSales } from "./receipts.js";
 import { SECTIONS } from "./seat-map.js";
@@ -9,8 +10,12 @@ export { SeatMap } from "./seat-map.js";
 
 const API = /^\/api\/events\/([\w-]{1,64})\/(sections|ledger|carts|sales)(?:\/([\w-]{1,64}))?(?:\/(\w+))?$/;
 
-/** @type {ExportedHandler<Env, import("./receipts.js").Sale>} */
+/** @satisfies {ExportedHandler<Env, import("./receipts.js").Sale>} */
 export default {
+  /**
+   * @param {Request} request
+   * @param {Env} env
+   */
   async fetch(request, env) {
     const url = new URL(request.url);
     if (url.pathname === "/") return new Response(page, { headers: { "content-type": "text/html; charset=utf-8" } });
@@ -18,10 +23,7 @@ export default {
     try {
       return (await api(request, url, env)) ?? Response.json({ error: "not found" }, { status: 404 });
     } catch (error) {
-      // Every write has an idempotency key, so a buyer may repeat one whose outcome is unknown.
-      const { retryable, overloaded, message } = /** @type {ObjectError} */ (error);
-      if (!retryable && !overloaded) return Response.json({ error: message }, { status: 500 });
-      return Response.json({ error: message }, { status: 503, headers: overloaded ? { "retry-after": "1" } : {} });
+      return failure(/** @type {ObjectError} */ (error));
     }
   },
 

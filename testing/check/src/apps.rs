@@ -6,14 +6,39 @@ use serde_json::{Value, json};
 use crate::Script;
 
 static TICKETS: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../examples/tickets/src");
+static BIG_SALE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../examples/tickets/big-sale/src");
+
+/// What [`big_sale`] has as `SALE_SECRET`, as in its `.dev.vars`.
+pub const SALE_SECRET: &str = "only-for-trials";
+
+fn files(folder: &'static Dir) -> impl Iterator<Item = (&'static str, &'static str)> {
+    folder.files().filter_map(|file| Some((file.path().to_str()?, file.contents_utf8()?)))
+}
 
 /// `examples/tickets`, for the on-sale.
 pub fn tickets(name: &str) -> Script {
-    let files = TICKETS.files().filter_map(|file| Some((file.path().to_str()?, file.contents_utf8()?)));
-    let (main, others): (Vec<_>, Vec<_>) = files.partition(|(path, _)| *path == "index.js");
+    let (main, others): (Vec<_>, Vec<_>) = files(&TICKETS).partition(|(path, _)| *path == "index.js");
     let script =
         others.iter().fold(Script::new(name, main[0].1), |script, (path, text)| script.module(path, text));
     script.object("SEAT_MAPS", "SeatMap").object("CARTS", "Cart").var("HOLD_SECONDS", 120)
+}
+
+/// `examples/tickets/big-sale`, for one event.
+pub fn big_sale(name: &str) -> Script {
+    let main = "big-sale/src/index.js";
+    let mut script = Script::new(name, "").set("main_module", json!(main));
+    let within = |prefix: &'static str, folder| {
+        files(folder).map(move |(path, text)| (format!("{prefix}/{path}"), text.to_owned()))
+    };
+    script.modules = within("big-sale/src", &BIG_SALE).chain(within("src", &TICKETS)).collect();
+    script
+        .object("SEAT_MAPS", "Block")
+        .object("CARTS", "Cart")
+        .object("BOARDS", "Board")
+        .object("ROOMS", "Room")
+        .var("HOLD_SECONDS", 120)
+        .binding(json!({"type": "secret_text", "name": "SALE_SECRET", "text": SALE_SECRET}))
+        .set("cache_options", json!({"enabled": true}))
 }
 
 /// `testing/check/app`, for counters and registers.

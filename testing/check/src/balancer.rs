@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{HOST, RETRY_AFTER};
-use http::{HeaderValue, Method, StatusCode};
+use http::{HeaderName, HeaderValue, Method, StatusCode};
 use http_body_util::{BodyExt, Full};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -32,6 +32,13 @@ pub struct Request {
     pub path: String,
     /// Makes it a POST.
     pub body: Option<Bytes>,
+    pub credential: Option<(HeaderName, String)>,
+}
+
+impl Request {
+    pub fn get(host: &HeaderValue, path: String) -> Self {
+        Self { host: host.clone(), path, body: None, credential: None }
+    }
 }
 
 pub enum Attempt {
@@ -171,7 +178,7 @@ impl Balancer {
 
     /// Ends once the node answers, or nothing else has a use for it or for the balancer.
     async fn watch(self: Arc<Self>, node: Arc<Upstream>, host: HeaderValue) {
-        let request = Request { host, path: "/health".into(), body: None };
+        let request = Request::get(&host, "/health".into());
         let (balancer, address, node) = (Arc::downgrade(&self), node.address, Arc::downgrade(&{ node }));
         drop(self);
         while let Some((balancer, node)) = balancer.upgrade().zip(node.upgrade()) {
@@ -205,6 +212,9 @@ impl Balancer {
         if request.body.is_some() {
             // A key need only be unique within its cart and step, and each of those is used once.
             builder = builder.method(Method::POST).header("idempotency-key", "1");
+        }
+        if let Some((name, value)) = &request.credential {
+            builder = builder.header(name, value);
         }
         let body = Full::new(request.body.clone().unwrap_or_default());
         let request = builder.header(HOST, &request.host).body(body).expect("a workload's request");

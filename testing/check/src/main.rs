@@ -13,7 +13,7 @@ use leasehold_check::Summary;
 use leasehold_check::fleet::{Machines, Phases, Serve, watch};
 use leasehold_check::history::History;
 use leasehold_check::population::Population;
-use leasehold_check::workload::{Chat, Counters, OnSale, Registers};
+use leasehold_check::workload::{Chat, Counters, OnSale, OneEvent, Registers};
 
 use self::files::{first_value, values};
 use self::run::Run;
@@ -54,6 +54,8 @@ enum Command {
     },
     /// Buyers at the ticket shop
     OnSale(Run<OnSale>),
+    /// Buyers, polls and waiting rooms at one event of the big sale
+    OneEvent(Box<Run<OneEvent>>),
     /// Objects watched through replies, WebSockets, outbound requests, alarms and other objects
     Registers(Run<Registers>),
     /// A chat room for each function, on WebSockets
@@ -117,6 +119,7 @@ async fn run(command: Command) -> Result<bool> {
         }
         Command::Chat(load) => summary = load.run().await?,
         Command::OnSale(load) => summary = load.run().await?,
+        Command::OneEvent(load) => summary = load.run().await?,
         Command::Registers(load) => summary = load.run().await?,
         Command::Counters(load) => summary = load.run().await?,
         Command::Merge { summaries, timeline, phases, watched } => {

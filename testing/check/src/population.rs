@@ -19,6 +19,8 @@ pub enum App {
     Probes,
     /// For `on-sale`, with a bundle of 1 MB
     HeavyTickets,
+    /// For `one-event`
+    BigSale,
     /// For `chat`
     Chat,
     /// For `counters`, kept in D1 and KV
@@ -32,6 +34,7 @@ impl App {
             Self::Tickets => "tickets",
             Self::Probes => "probes",
             Self::HeavyTickets => "heavy",
+            Self::BigSale => "sale",
             Self::Chat => "chat",
             Self::Orders => "orders",
         };
@@ -44,6 +47,7 @@ impl App {
             Self::Tickets => apps::tickets(name),
             Self::Probes => apps::probes(name),
             Self::HeavyTickets => apps::heavy_tickets(name),
+            Self::BigSale => apps::big_sale(name),
             Self::Chat => apps::chat(name),
             Self::Orders => {
                 let database = account.resource(client, "/d1/database", "name", name).await?;

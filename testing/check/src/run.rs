@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use leasehold_check::fleet::{Machines, Role};
-use leasehold_check::workload::Workload;
+use leasehold_check::workload::{Share, Workload};
 use leasehold_check::{Load, Options, Pace, Summary};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -32,10 +32,10 @@ pub struct Run<W: clap::Args> {
     rate: u32,
     /// Take this many seconds to climb to the rate
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-    pub ramp: u32,
+    ramp: u32,
     /// Change to these rates at these seconds
     #[arg(long, value_name = "SECOND=RATE", value_delimiter = ',', value_parser = step)]
-    pub steps: Vec<(u32, u32)>,
+    steps: Vec<(u32, u32)>,
     /// In place of a rate, this many clients that each wait for their answer
     #[arg(long, conflicts_with_all = ["rate", "ramp", "steps"])]
     clients: Option<usize>,
@@ -69,7 +69,7 @@ pub struct Run<W: clap::Args> {
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     #[command(flatten)]
-    workload: W,
+    pub workload: W,
 }
 
 fn step(text: &str) -> Result<(u32, u32)> {
@@ -78,8 +78,13 @@ fn step(text: &str) -> Result<(u32, u32)> {
 }
 
 impl<W: Workload + clap::Args> Run<W> {
-    /// The nodes, the hosts, and the share of each rate.
-    fn part(&self) -> Result<(Vec<SocketAddr>, Vec<String>, f64)> {
+    /// The seconds at which its rate changes.
+    pub fn changes(&self) -> Vec<u32> {
+        self.steps.iter().map(|(second, _)| *second).chain([self.ramp]).collect()
+    }
+
+    fn part(&self) -> Result<(Vec<SocketAddr>, Vec<String>, Share)> {
+        let alone = Share { start_at: self.start_at, ..Share::alone(self.seconds) };
         let hosts = files::expand(&self.hosts)?;
         let Some((machines, host)) = self.machines.as_ref().zip(self.host.as_ref()) else {
             let resolve = |node: &String| {
@@ -89,14 +94,26 @@ impl<W: Workload + clap::Args> Run<W> {
                     .and_then(|mut found| found.next())
                     .with_context(|| format!("{node} is no HOST:PORT"))
             };
-            return Ok((files::expand(&self.nodes)?.iter().map(resolve).collect::<Result<_>>()?, hosts, 1.0));
+            return Ok((
+                files::expand(&self.nodes)?.iter().map(resolve).collect::<Result<_>>()?,
+                hosts,
+                alone,
+            ));
         };
         let client = machines.find(Role::Client, host)?;
         let nodes = machines
             .in_region(Role::Node, &client.region)
             .map(|node| node.address())
             .collect::<Result<_>>()?;
-        Ok((nodes, machines.hosts_for(client, hosts)?, machines.share_of(client)))
+        let peers = machines.in_region(Role::Client, &client.region);
+        let (index, processes) = (peers.clone().take_while(|peer| *peer != client).count(), peers.count());
+        let share = Share {
+            index: index as u64,
+            processes: processes as u64,
+            fraction: machines.share_of(client),
+            ..alone
+        };
+        Ok((nodes, machines.hosts_for(client, hosts)?, share))
     }
 
     /// In the order of [`Self::part`]'s nodes.
@@ -108,12 +125,13 @@ impl<W: Workload + clap::Args> Run<W> {
         nodes.map(|node| Ok(format!("{}/ready", node.admin_url()).parse()?)).collect()
     }
 
-    pub async fn run(self) -> Result<Summary> {
+    pub async fn run(mut self) -> Result<Summary> {
         let (nodes, hosts, share) = self.part()?;
+        self.workload.share(share)?;
         let rate_in = |second: u32| {
             let step = self.steps.iter().filter(|(from, _)| *from <= second).max();
             let climbed = (f64::from(second + 1) / (f64::from(self.ramp) + 1.0)).min(1.0);
-            share * step.map_or(f64::from(self.rate) * climbed, |(_, rate)| f64::from(*rate))
+            share.fraction * step.map_or(f64::from(self.rate) * climbed, |(_, rate)| f64::from(*rate))
         };
         let pace = self
             .clients

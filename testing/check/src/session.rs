@@ -48,7 +48,7 @@ pub struct Session {
     /// The nodes that each serve one host alone.
     homes: HashMap<HeaderValue, Arc<Upstream>>,
     began: Instant,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     pub(crate) patience: Duration,
     connections: Connections,
     pub(crate) summary: Mutex<Summary>,
@@ -175,7 +175,7 @@ impl Session {
 
     /// A call that touches no object.
     pub async fn stateless(&self, due: Due, host: usize) {
-        let request = |_| Request { host: self.hosts[host].clone(), path: "/health".into(), body: None };
+        let request = |_| Request::get(&self.hosts[host], "/health".into());
         self.exchange::<Healthy>(Kind::Stateless, due, request, |_| true).await;
     }
 

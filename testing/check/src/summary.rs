@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Stall;
 use crate::fleet::LongStall;
 use crate::history::{Breach, History, Micros, Violation};
+use crate::workload::{EventFigures, EventTallies};
 
 const KEPT_EXAMPLES: usize = 10;
 const KEPT_ERRORS: usize = 40;
@@ -52,6 +53,8 @@ pub struct Tallies {
     pub stateless: Tally,
     #[serde(default)]
     pub client: ClientTally,
+    #[serde(default)]
+    pub event: EventTallies,
 }
 
 /// Whether the load tool itself kept up.
@@ -102,6 +105,11 @@ impl Tally {
         *self.latencies.entry(latency.next_multiple_of(step)).or_default() += 1;
     }
 
+    pub(crate) fn add_accepted(&mut self, latency: Micros) {
+        self.accepted += 1;
+        self.add_latency(latency);
+    }
+
     pub fn requests(&self) -> u64 {
         self.accepted + self.refused + self.failed
     }
@@ -130,7 +138,7 @@ impl Tally {
         sum / (until - from)
     }
 
-    fn merge(&mut self, other: &Self) {
+    pub(crate) fn merge(&mut self, other: &Self) {
         self.accepted += other.accepted;
         self.refused += other.refused;
         self.failed += other.failed;
@@ -147,6 +155,7 @@ impl Tallies {
         self.writes.merge(&other.writes);
         self.stateless.merge(&other.stateless);
         self.client.merge(&other.client);
+        self.event.merge(&other.event);
     }
 
     pub fn all(&self) -> Tally {
@@ -265,6 +274,7 @@ impl fmt::Display for Summary {
                 writeln!(f)?;
             }
         }
+        write!(f, "{}", EventFigures::of(self, 0..self.length_seconds as usize))?;
         self.errors.iter().try_for_each(|(error, count)| writeln!(f, "{count:>8} x {error}"))?;
         self.stalls.iter().take(3).try_for_each(|stall| writeln!(f, "Stall: {stall}"))?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;

@@ -129,3 +129,22 @@ async fn one_command_on_every_machine_makes_a_whole_run_and_its_table() {
     ];
     rows.iter().for_each(|row| assert!(table.contains(row), "no {row}"));
 }
+
+#[tokio::test]
+async fn the_clients_of_a_whole_run_share_one_event() {
+    let folder = &Scratch::under("/dev/shm".as_ref());
+    let hosts @ [store, node, first, second] = [(); 4].map(|()| own_ip());
+    let machines = format!(
+        "control:east:{store} coordinator:east:{store} node:east:{node} client:east:{first} client:east:{second}"
+    );
+    let part = async |host| {
+        let load = "--one-event --seconds 13 --load=--blocks=1";
+        run(folder, &format!("check fleet --as {host} --out out --data data {load} {machines}")).await
+    };
+    futures::future::join_all(hosts.map(part)).await;
+
+    let table = run(folder, "check table out").await;
+    eprintln!("{table}");
+    let people = table.lines().find(|line| line.starts_with("| people with a place")).unwrap();
+    assert!(people.ends_with(" 1000 |") && table.contains("last receiver") && table.contains("no violation"));
+}

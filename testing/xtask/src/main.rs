@@ -32,6 +32,9 @@ enum Task {
     Schema,
     /// Measure Leasehold beside workerd's cluster mode, checking every answer
     Bench(bench::Bench),
+    /// Be one client of `bench one-event`, which calls this
+    #[command(hide = true)]
+    EventClient { orders: String },
     /// Run a cluster under load and random faults, and check that nothing grows
     Soak(soak::Soak),
     /// Record a cluster under overlapping faults, and check the record against each promise
@@ -61,6 +64,7 @@ fn main() -> anyhow::Result<()> {
         Task::Release => release::build(),
         Task::Schema => schema::generate(),
         Task::Bench(bench) => bench.run(),
+        Task::EventClient { orders } => bench::one_event::client(&orders),
         Task::Soak(soak) => soak.run(),
         Task::Audit(audit) => audit.run(),
         Task::Ceph(ceph) => ceph.run(),

@@ -2,6 +2,7 @@
 
 mod apps;
 mod bad_input;
+mod big_sale;
 mod bindings;
 mod calls;
 mod code;

@@ -66,7 +66,7 @@ async fn dev_loses_a_node_in_an_on_sale_and_keeps_its_data_over_ctrl_c() {
 }
 
 /// Leaves screenshots in `target/tmp`.
-async fn browse(script: &str, cluster: &Cluster) {
+pub async fn browse(script: &str, cluster: &Cluster) {
     let chromium = tools::chromium().expect("this test needs Chromium on PATH, or named by CHROMIUM");
     let mut node = tokio::process::Command::new(tools::node24());
     node.arg(tools::repository("crates/leasehold/tests/cluster").join(script)).arg(chromium);

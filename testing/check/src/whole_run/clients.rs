@@ -11,7 +11,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use leasehold_check::fleet::{Machine, Machines, Role, watch};
 use leasehold_check::population::{App, Population};
-use leasehold_check::workload::OnSale;
+use leasehold_check::workload::{OnSale, OneEvent, Workload};
 use tokio::time::timeout;
 
 use super::results::{OPENING, SALE, WATCHED};
@@ -19,11 +19,12 @@ use super::{CLUSTER, MACHINES, Site, sleep_until_unix};
 use crate::files;
 use crate::run::Run;
 
-/// What `on-sale` gets unless `--load` says otherwise. The audit is bounded, since every machine waits for it.
-const USUAL_FLAGS: &str = "--events 1 --patience-ms 15000 --audit-every 10 --audit-seconds 60";
+/// What a load gets unless `--load` says otherwise. The audit is bounded, since every machine waits for it.
+const USUAL_FLAGS: &str = "--patience-ms 15000 --audit-every 10 --audit-seconds 60";
 /// If no further node is ready for this long, and at most this share of them are left, the run begins.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(30);
 const MISSING_PERCENT: usize = 3;
+const NOWHERE: &[&str] = &["--nodes=none"];
 
 #[derive(clap::Args)]
 pub struct Sale {
@@ -41,6 +42,9 @@ pub struct Sale {
     /// Flags for `on-sale`, such as "--rate 150000 --ramp 30 --steps 90=225000". Rates are the whole fleet's
     #[arg(long, value_name = "FLAGS", default_value = "", allow_hyphen_values = true)]
     load: String,
+    /// Run `one-event` in place of `on-sale`, with --load as its flags. Each region has one shop, whose event its clients share
+    #[arg(long, conflicts_with_all = ["tenants", "functions", "opening_at"])]
+    one_event: bool,
     /// At this second, a second on-sale opens on each region's quietest shop
     #[arg(long, value_name = "SECOND")]
     opening_at: Option<u32>,
@@ -51,31 +55,39 @@ pub struct Sale {
 }
 
 #[derive(Parser)]
-#[command(name = "on-sale", no_binary_name = true, args_override_self = true)]
-struct Flags {
+#[command(name = "load", no_binary_name = true, args_override_self = true)]
+struct Flags<W: clap::Args> {
     #[command(flatten)]
-    run: Run<OnSale>,
+    run: Run<W>,
 }
 
-fn parse(given: &str, own: &[&str]) -> Result<Run<OnSale>> {
+fn on_sale(given: &str, own: &[&str]) -> Result<Run<OnSale>> {
+    parse(&format!("--events 1 {given}"), own)
+}
+
+fn parse<W: clap::Args>(given: &str, own: &[&str]) -> Result<Run<W>> {
     let words = USUAL_FLAGS.split(' ').chain(given.split_whitespace()).chain(own.iter().copied());
     Ok(Flags::try_parse_from(words).with_context(|| format!("in {given:?}"))?.run)
 }
 
 impl Sale {
-    /// The main load and the opening, with nowhere to go.
-    fn rehearse(&self) -> Result<[Run<OnSale>; 2]> {
-        Ok([parse(&self.load, &["--nodes=none"])?, parse(&self.opening, &["--nodes=none"])?])
+    /// The seconds at which the main load changes, and the opening, with nowhere to go.
+    fn rehearse(&self) -> Result<(Vec<u32>, Run<OnSale>)> {
+        let changes = match self.one_event {
+            true => parse::<OneEvent>(&self.load, NOWHERE)?.changes(),
+            false => on_sale(&self.load, NOWHERE)?.changes(),
+        };
+        Ok((changes, on_sale(&self.opening, NOWHERE)?))
     }
 
     /// So that a mistake ends every machine's part at once, and not only after the set-up.
     pub fn check(&self, machines: &Machines) -> Result<()> {
-        let [_, opening] = self.rehearse()?;
+        let (_, opening) = self.rehearse()?;
         let ends = self.opening_at.map_or(0, |second| second.saturating_add(opening.seconds));
         ensure!(ends <= self.seconds, "the opening would end after --seconds");
         let regions = machines.regions();
         ensure!(
-            self.functions > 0 && self.functions.is_multiple_of(regions.len() as u64),
+            self.one_event || self.functions > 0 && self.functions.is_multiple_of(regions.len() as u64),
             "--functions must be a multiple of the regions"
         );
         for region in &regions {
@@ -84,26 +96,27 @@ impl Sale {
         machines
             .with(Role::Client)
             .try_for_each(|client| machines.hosts_for(client, Vec::new()).map(drop))?;
+        for client in machines.with(Role::Client).filter(|_| self.one_event) {
+            parse::<OneEvent>(&self.load, NOWHERE)?.workload.spare_files(machines.share_of(client))?;
+        }
         self.population(machines).map(drop)
     }
 
     fn population(&self, machines: &Machines) -> Result<Population> {
-        let mut population = Population::new(App::Tickets, self.tenants, self.functions, Vec::new());
+        let regions = machines.regions().len() as u64;
+        let mut population = match self.one_event {
+            true => Population::new(App::BigSale, regions, regions, Vec::new()),
+            false => Population::new(App::Tickets, self.tenants, self.functions, Vec::new()),
+        };
         population.parallel = self.parallel;
         population.spread_over(machines).map(|()| population)
     }
 
     /// The seconds at which the load changes.
     pub fn changes(&self) -> Vec<usize> {
-        let [main, opening] = self.rehearse().expect("the flags were checked");
+        let (changes, opening) = self.rehearse().expect("the flags were checked");
         let opening = self.opening_at.into_iter().flat_map(|second| [second, second + opening.seconds]);
-        main.steps
-            .iter()
-            .map(|(second, _)| *second)
-            .chain([main.ramp])
-            .chain(opening)
-            .map(|it| it as usize)
-            .collect()
+        changes.into_iter().chain(opening).map(|it| it as usize).collect()
     }
 
     /// Among hundreds of machines one may never come up, and the run goes on without it.
@@ -136,27 +149,28 @@ impl Sale {
 
     /// Does nothing unless this machine is a client. Says whether every answer was right.
     pub async fn send(&self, site: &Site<'_>, start: u64) -> Result<bool> {
+        match self.one_event {
+            true => self.send_with(parse::<OneEvent>, site, start).await,
+            false => self.send_with(on_sale, site, start).await,
+        }
+    }
+
+    async fn send_with<W: Workload + clap::Args>(
+        &self,
+        parse_main: fn(&str, &[&str]) -> Result<Run<W>>,
+        site: &Site<'_>,
+        start: u64,
+    ) -> Result<bool> {
         let Some(client) = site.own(Role::Client) else { return Ok(true) };
         let path = |name: &str| site.folder.path().join(name).display().to_string();
         let result = |kind: &str| site.run.out.join(format!("{}.{kind}", client.host));
-        let run = |flags: &str, kind: &str| {
-            let (machines, cluster, summary) =
-                (path(MACHINES), path(CLUSTER), result(kind).display().to_string());
-            parse(
-                flags,
-                &[
-                    "--machines",
-                    &machines,
-                    "--as",
-                    &client.host,
-                    "--cluster",
-                    &cluster,
-                    "--summary",
-                    &summary,
-                ],
-            )
+        let (machines, cluster) = (path(MACHINES), path(CLUSTER));
+        let [sale, opened] = [SALE, OPENING].map(|kind| result(kind).display().to_string());
+        let own = |summary| {
+            ["--machines", &machines, "--as", &client.host, "--cluster", &cluster, "--summary", summary]
         };
-        let (mut main, mut opening) = (run(&self.load, SALE)?, run(&self.opening, OPENING)?);
+        let (mut main, mut opening) =
+            (parse_main(&self.load, &own(&sale))?, on_sale(&self.opening, &own(&opened))?);
         (main.hosts, main.seconds, main.start_at) =
             (self.population(&site.machines)?.hosts(), self.seconds, Some(start));
         opening.hosts = main.hosts[main.hosts.len() - site.machines.regions().len()..].to_vec();

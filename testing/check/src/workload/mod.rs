@@ -3,6 +3,7 @@
 mod chat;
 mod counters;
 mod on_sale;
+mod one_event;
 mod registers;
 mod seat_ledger;
 
@@ -10,8 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rand_distr::{Distribution, Zipf};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -19,6 +20,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 pub use chat::Chat;
 pub use counters::Counters;
 pub use on_sale::OnSale;
+pub use one_event::{EventFigures, EventTallies, OneEvent};
 pub use registers::Registers;
 
 use crate::balancer::Request;
@@ -26,7 +28,30 @@ use crate::fleet::Dependency;
 use crate::history::{Call, Entry, Key, Outcome, Seen};
 use crate::session::{Due, Kind, ObjectNumber, Session};
 
+/// One process's place among those that load the same functions together.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub index: u64,
+    pub processes: u64,
+    /// Its part of the whole load, which other regions' processes share too.
+    pub fraction: f64,
+    /// The Unix time at which they all begin.
+    pub start_at: Option<u64>,
+    pub seconds: u32,
+}
+
+impl Share {
+    pub fn alone(seconds: u32) -> Self {
+        Self { index: 0, processes: 1, fraction: 1.0, start_at: None, seconds }
+    }
+}
+
 pub trait Workload: Send + Sync + 'static {
+    /// Tells it of the other processes, before it begins. Most workloads have objects of their own, and don't care.
+    fn share(&mut self, _: Share) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Starts whatever runs beside the requests.
     fn begin(self: Arc<Self>, _: &Arc<Session>) -> impl Future<Output = anyhow::Result<()>> + Send {
         async { Ok(()) }
@@ -81,11 +106,8 @@ fn zipf(count: u64, skew: f64) -> u64 {
 
 /// Objects of counter and register workloads are dealt out over the hosts.
 fn request_for(session: &Session, object: ObjectNumber, path: String, body: Option<String>) -> Request {
-    Request {
-        host: session.hosts[object as usize % session.hosts.len()].clone(),
-        path,
-        body: body.map(Into::into),
-    }
+    let host = &session.hosts[object as usize % session.hosts.len()];
+    Request { body: body.map(Into::into), ..Request::get(host, path) }
 }
 
 async fn open_socket(session: &Session, request: &Request) -> anyhow::Result<WebSocketStream<TcpStream>> {

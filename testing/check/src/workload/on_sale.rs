@@ -11,7 +11,8 @@ use rand::seq::IteratorRandom;
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::seat_ledger::{self, Action, Part, SECTION_SEATS, drawing, key_of};
+use super::one_event::Buyers;
+use super::seat_ledger::{self, Action, Line, Part, SECTION_SEATS, drawing, key_of};
 use super::{Workload, paged_ledger, read, up_to, zipf};
 use crate::balancer::Request;
 use crate::fleet::Dependency;
@@ -42,6 +43,9 @@ pub struct OnSale {
     pub fill: Option<u32>,
     #[arg(skip)]
     crowd: Mutex<Crowd>,
+    /// If the seat maps are the blocks of one event.
+    #[arg(skip)]
+    buyers: Option<Buyers>,
 }
 
 impl Default for OnSale {
@@ -54,6 +58,7 @@ impl Default for OnSale {
             audit_every: 1,
             fill: None,
             crowd: Mutex::default(),
+            buyers: None,
         }
     }
 }
@@ -141,12 +146,34 @@ impl Cart {
 }
 
 impl OnSale {
+    pub(super) fn of_one_event(buyers: Buyers, blocks: u64, skew: f64, audit_every: u64) -> Self {
+        Self { events: blocks, event_skew: skew, audit_every, buyers: Some(buyers), ..Self::default() }
+    }
+
+    pub(super) fn seat_map(map: usize) -> ObjectNumber {
+        Object { map: map as u32, cart: 0 }.number()
+    }
+
+    /// This process's nth cart or seat. Those that share seat maps take turns at the numbers.
+    fn own(&self, nth: u64) -> u64 {
+        self.buyers.as_ref().map_or(nth, |buyers| nth * buyers.share.processes + buyers.share.index)
+    }
+
+    fn nth(&self, own: u64) -> u64 {
+        self.buyers.as_ref().map_or(own, |buyers| own / buyers.share.processes)
+    }
+
     fn get(&self, session: &Session, object: Object, rest: &str) -> Request {
-        let host = session.hosts[(u64::from(object.map) / self.events) as usize].clone();
-        Request {
-            host,
-            path: format!("/api/events/{}{rest}", self.name(session, object.number())),
-            body: None,
+        let host = &session.hosts[(u64::from(object.map) / self.events) as usize];
+        Request::get(host, format!("/api/events/{}{rest}", self.name(session, object.number())))
+    }
+
+    /// Pays for a cart whose time has come, or else holds a seat.
+    pub(super) async fn buy(&self, session: &Session, due: Due) {
+        let ready = self.crowd.lock().will_pay.pop_front_if(|(time, _)| *time <= due.0);
+        match ready {
+            Some((_, cart)) => self.pay(session, due, cart).await,
+            None => self.hold(session, due).await,
         }
     }
 
@@ -177,12 +204,13 @@ impl OnSale {
                 Some(_) => crowd.carts % session.hosts.len() as u32 * self.events as u32,
             };
             crowd.carts += 1;
-            let cart = Object { map, cart: crowd.carts };
+            let cart = Object { map, cart: self.own(crowd.carts.into()) as u32 };
             let next = crowd.next_seats.entry(map).or_default();
             if self.fill.is_none() && *next > 0 && rand::random_ratio(1, 20) {
-                (cart, rand::random_range(next.saturating_sub(SECTION_SEATS)..*next))
+                let untried = self.own(*next);
+                (cart, rand::random_range(untried.saturating_sub(SECTION_SEATS)..untried))
             } else {
-                (cart, std::mem::replace(next, *next + 1))
+                (cart, self.own(std::mem::replace(next, *next + 1)))
             }
         };
         let body = format!(r#"{{"seat":{seat},"seconds":{}}}"#, self.hold_seconds);
@@ -217,8 +245,11 @@ impl OnSale {
         claim: impl FnOnce(&Receipt) -> Seen,
     ) -> bool {
         let key = key_of(&format!("{}/{step}/1", cart.cart));
-        let request =
-            |_| Request { body: Some(body.clone().into()), ..self.get(session, cart, &format!("/{step}")) };
+        let request = |_| Request {
+            body: Some(body.clone().into()),
+            credential: self.buyers.as_ref().map(|buyers| buyers.cookie(&cart.cart.to_string())),
+            ..self.get(session, cart, &format!("/{step}"))
+        };
         let exchange: Exchange<Receipt> =
             session.exchange(Kind::Write, due, request, |r: &Receipt| r.accepted).await;
         let receipt = exchange.answer.as_ref();
@@ -242,16 +273,13 @@ impl Workload for OnSale {
         if self.fill.is_some() {
             return self.hold(session, due).await;
         }
-        let choice = rand::random_range(0..6);
-        let cart = match choice {
-            0 => self.crowd.lock().will_pay.pop_front_if(|(time, _)| *time <= due.0).map(|(_, cart)| cart),
+        let cart = match rand::random_range(0..6) {
+            0 => return self.buy(session, due).await,
             1 => self.crowd.lock().recent.iter().choose(&mut rand::rng()).copied(),
             _ => None,
         };
-        match (choice, cart) {
-            (0, Some(cart)) => self.pay(session, due, cart).await,
-            (0, None) => self.hold(session, due).await,
-            (_, Some(cart)) => {
+        match cart {
+            Some(cart) => {
                 read(
                     session,
                     due,
@@ -261,14 +289,15 @@ impl Workload for OnSale {
                 )
                 .await;
             }
-            (_, None) => self.look_at_seats(session, due).await,
+            None => self.look_at_seats(session, due).await,
         }
     }
 
     fn name(&self, session: &Session, object: ObjectNumber) -> String {
+        let run = self.buyers.as_ref().map_or(&session.run, |buyers| &buyers.sale);
         match Object::numbered(object) {
-            Object { map, cart: 0 } => format!("{}-{map}", session.run),
-            Object { map, cart } => format!("{}-{map}/carts/{cart}", session.run),
+            Object { map, cart: 0 } => format!("{run}-{map}"),
+            Object { map, cart } => format!("{run}-{map}/carts/{cart}"),
         }
     }
 
@@ -281,7 +310,8 @@ impl Workload for OnSale {
         let host = String::from_utf8_lossy(self.get(session, object, "").host.as_bytes()).into_owned();
         let event = self.name(session, object.seat_map().number());
         let cart = Dependency { host: host.clone(), class: "Cart", name: format!("{event}/{}", object.cart) };
-        let seat_map = Dependency { host, class: "SeatMap", name: event };
+        let class = if self.buyers.is_some() { "Block" } else { "SeatMap" };
+        let seat_map = Dependency { host, class, name: event };
         match (object.cart, writes) {
             (0, true) => None,
             (0, false) => Some(vec![seat_map]),
@@ -291,7 +321,7 @@ impl Workload for OnSale {
     }
 
     fn audits(&self, object: ObjectNumber) -> bool {
-        u64::from(Object::numbered(object).cart).is_multiple_of(self.audit_every)
+        self.nth(Object::numbered(object).cart.into()).is_multiple_of(self.audit_every)
     }
 
     async fn ledger(
@@ -305,7 +335,7 @@ impl Workload for OnSale {
             return Ok(session.audit::<Cart>(&self.get(session, object, "")).await?.ledger());
         }
         // The seats are stored apart from the ledger, so look at them all once more.
-        let last = self.crowd.lock().next_seats.get(&object.map).map(|seat| seat / SECTION_SEATS);
+        let last = self.crowd.lock().next_seats.get(&object.map).map(|nth| self.own(*nth) / SECTION_SEATS);
         for section in last.into_iter().flat_map(|last| 0..=last) {
             let start = session.now();
             let view: Section =
@@ -314,9 +344,11 @@ impl Workload for OnSale {
                 Outcome::Read(Part::Section(section).seen(view.version, drawing(view.seats.as_bytes())));
             calls.push(Call { start, end: session.now(), outcome, timed: false });
         }
-        let lines =
+        let mut lines: Vec<Line> =
             paged_ledger(session, |after| self.get(session, object, &format!("/ledger?after={after}")))
                 .await?;
+        let is_own = |cart| self.buyers.as_ref().is_none_or(|buyers| buyers.owns(cart));
+        lines.iter_mut().for_each(|line| line.disown_unless(is_own));
         let report = |breach, evidence| session.report(breach, self.name(session, number), evidence);
         seat_ledger::check_receipts(calls, report);
         Ok(seat_ledger::replay(&lines, report))

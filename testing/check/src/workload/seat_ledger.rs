@@ -23,6 +23,8 @@ pub enum Part {
     Buyer(u64),
     /// How many seats a cart holds.
     Holds(u64),
+    /// How many seats are held or sold.
+    AllTaken,
 }
 
 const BUYER: u64 = 3;
@@ -35,6 +37,7 @@ impl Part {
             Self::Holder(seat) => (seat, 2),
             Self::Buyer(seat) => (seat, BUYER),
             Self::Holds(cart) => (cart, 4),
+            Self::AllTaken => (0, 5),
         };
         index * 10 + kind
     }
@@ -66,6 +69,18 @@ pub struct Line {
     seats: Vec<u64>,
 }
 
+impl Line {
+    fn cart(&self) -> u64 {
+        self.cart.parse().unwrap_or(u64::MAX)
+    }
+
+    /// Another process answers for the writes of its own carts. Here they count as the object's own doing.
+    pub fn disown_unless(&mut self, is_own: impl FnOnce(u64) -> bool) {
+        let is_own = is_own(self.cart());
+        self.key.take_if(|_| !is_own);
+    }
+}
+
 /// The shop's idempotency keys are text.
 pub fn key_of(text: &str) -> Key {
     xxh3_64(text.as_bytes())
@@ -74,8 +89,9 @@ pub fn key_of(text: &str) -> Key {
 /// Turns the shop's ledger into the checker's, and reports each line that the rules forbid.
 pub fn replay(lines: &[Line], mut report: impl FnMut(Breach, String)) -> Vec<Entry> {
     let (mut sections, mut holders, mut holds) = (HashMap::new(), HashMap::new(), HashMap::<u64, u64>::new());
+    let mut all_taken = 0;
     let entry = |line: &Line| {
-        let cart = line.cart.parse().unwrap_or(u64::MAX);
+        let cart = line.cart();
         let mut sets = Vec::new();
         for &seat in &line.seats {
             let section = sections.entry(seat / SECTION_SEATS).or_insert(EMPTY_SECTION);
@@ -91,6 +107,7 @@ pub fn replay(lines: &[Line], mut report: impl FnMut(Breach, String)) -> Vec<Ent
                     if (*mark, next) == (b's', b's') { Breach::SoldTwice } else { Breach::ImpossibleLedger };
                 report(breach, format!("{line:?} found the seat marked '{}'", *mark as char));
             }
+            all_taken = all_taken + u64::from(next != b'.') - u64::from(*mark != b'.');
             *mark = next;
             let count = holds.entry(cart).or_default();
             *count = if next == b'h' { *count + 1 } else { count.saturating_sub(1) };
@@ -101,6 +118,7 @@ pub fn replay(lines: &[Line], mut report: impl FnMut(Breach, String)) -> Vec<Ent
                 (Part::Holder(seat), if next == b'h' { cart } else { 0 }),
                 (Part::Buyer(seat), if next == b's' { cart } else { 0 }),
                 (Part::Holds(cart), *count),
+                (Part::AllTaken, all_taken),
             ];
             sets.extend(parts.map(|(part, value)| (part.number(), value)));
         }

@@ -56,14 +56,7 @@ impl Servers {
         if let System::Floor = contender.system {
             return Self::start_floor(&machines, app, functions as usize).await;
         }
-        let mut fleet = contender.empty_fleet().await;
-        for _ in 0..3 {
-            fleet.add_coordinator(Contender::launch(&contender.cores.nodes)).await;
-        }
-        for cores in machines {
-            fleet.add_node(Contender::launch(cores).env("LEASEHOLD_MEMORY_BUDGET_MB", NODE_BUDGET_MB)).await;
-        }
-        fleet.ready().await;
+        let fleet = start_cluster(contender).await;
         let api_urls = fleet.nodes.iter().map(|node| format!("http://{}/client/v4", node.admin)).collect();
         let population = Population::new(app, tenants, functions, api_urls);
         population.create(&fleet.operator()).await?;
@@ -128,6 +121,18 @@ impl Servers {
             puts: puts(fleet).await,
         }
     }
+}
+
+pub async fn start_cluster(contender: &Contender) -> Fleet {
+    let mut fleet = contender.empty_fleet().await;
+    for _ in 0..3 {
+        fleet.add_coordinator(Contender::launch(&contender.cores.nodes)).await;
+    }
+    for cores in contender.cores.nodes.chunks(NODE_CORES) {
+        fleet.add_node(Contender::launch(cores).env("LEASEHOLD_MEMORY_BUDGET_MB", NODE_BUDGET_MB)).await;
+    }
+    fleet.ready().await;
+    fleet
 }
 
 fn designed_rate(contender: &Contender) -> f64 {
@@ -216,7 +221,7 @@ impl Run<'_> {
 }
 
 /// Every function is cold, so the rate climbs through the first third of the warm-up.
-async fn ramp_up<W: Workload>(
+pub async fn ramp_up<W: Workload>(
     options: Options,
     workload: W,
     rate: f64,

@@ -8,6 +8,7 @@ mod fleet;
 mod floor;
 mod many_tenants;
 mod on_sale;
+pub mod one_event;
 mod opening;
 mod peak;
 mod restore;
@@ -61,6 +62,8 @@ enum Measure {
     RestoreOnTwo,
     /// Sales open beside other tenants, in 1 and 10 s, on 5 and 20 nodes (only when named)
     Opening,
+    /// Buyers, polls and waiting rooms at one event, in proportion to the nodes (only when named)
+    OneEvent,
     /// A shop with 10,000 open objects gets new code at 70% load, with and without work in flight (only when named)
     Deploy,
     /// Many tenants at rising rates on one cluster, and then a node dies (only when named)
@@ -100,7 +103,9 @@ impl Measure {
     fn suits(self, system: &System) -> bool {
         match system {
             System::Leasehold(_) => true,
-            System::Peer => self.app().is_none() && !matches!(self, Self::Opening | Self::Deploy),
+            System::Peer => {
+                self.app().is_none() && !matches!(self, Self::Opening | Self::OneEvent | Self::Deploy)
+            }
             System::Floor => self.app().is_some_and(|app| app != App::Orders) && self != Self::Climb,
         }
     }
@@ -131,7 +136,7 @@ pub struct Bench {
     /// Of the services, measure only this one
     #[arg(long, value_parser = services::NAMES)]
     only: Option<String>,
-    /// The sizes of cluster [default: 3 for many tenants, 5,20 for `opening`, and 3,10,20,30,100 for `scaling`]
+    /// The sizes of cluster [default: 3 for many tenants and one event, 5,20 for `opening`, and 3,10,20,30,100 for `scaling`]
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: Vec<u16>,
     /// Seat maps for each of the many tenants' shops
@@ -139,6 +144,8 @@ pub struct Bench {
     events: u64,
     #[command(flatten)]
     openings: opening::Openings,
+    #[command(flatten)]
+    event: one_event::Size,
     /// How many nodes `fleet` starts
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(6..=1000))]
     fleet_size: u16,
@@ -185,6 +192,7 @@ impl Bench {
             let node_cores = match measure {
                 Measure::Opening => self.openings.node_cores.into(),
                 Measure::Deploy => nodes * deploy::NODE_CORES,
+                Measure::OneEvent => nodes * many_tenants::NODE_CORES,
                 _ => measure.app().map_or(6, |_| nodes * many_tenants::NODE_CORES),
             };
             let cores = Cores::split(&cores, node_cores)?;
@@ -271,6 +279,7 @@ impl Bench {
                 }
                 Ok(figures)
             }
+            Measure::OneEvent => self.event.measure(contender, rate).await,
             Measure::Deploy => deploy::in_mid_sale(contender, rate).await,
             Measure::SlowStore => on_sale::with_slow_store(contender, rate).await,
             Measure::Tail => on_sale::tail(contender, rate).await,

@@ -15,6 +15,7 @@ use leasehold_timing::{Breakdown, Trace};
 
 use super::{Phases, Plan, Record, Watched};
 use crate::Summary;
+use crate::workload::EventFigures;
 
 /// A shorter stretch between two changes has too few requests for a slowest 1%.
 const SHORTEST_WINDOW: usize = 3;
@@ -97,6 +98,7 @@ impl fmt::Display for Table {
         for seconds in if self.windows.is_empty() { &between } else { &self.windows } {
             let window = self.window(seconds.clone());
             writeln!(f, "## Seconds {} to {}\n", seconds.start, seconds.end)?;
+            write!(f, "{}", EventFigures::of(&self.summary, seconds.clone()))?;
             let writes = Breakdown::of(window.writes.iter().copied());
             window.write_phases(f, &writes)?;
             window.write_machines(f)?;

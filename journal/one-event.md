@@ -1,0 +1,3 @@
+# One event
+
+## The fleet
