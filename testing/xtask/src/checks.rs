@@ -34,12 +34,14 @@ pub fn lint() -> Result<()> {
     for project in find(Path::new("."), &["tsconfig.json", "jsconfig.json"])? {
         linters.push(node_tool("tsc", ["--project", &project.to_string_lossy()])?);
     }
-    let script = inline_script("examples/tickets/src/page.html")?;
-    let script = script.to_string_lossy();
-    linters.push(node_tool("oxlint", ["--deny-warnings", "--no-ignore", &script])?);
-    let mut types = node_tool("tsc", ["--ignoreConfig", "--noEmit", "--checkJs", "--strict", &script])?;
-    types.args(["--target", "esnext", "--module", "preserve", "--moduleDetection", "force"]);
-    linters.push(types);
+    for page in ["examples/tickets/src/page.html", "examples/tickets/big-sale/src/page.html"] {
+        let script = inline_script(page)?;
+        let script = script.to_string_lossy();
+        linters.push(node_tool("oxlint", ["--deny-warnings", "--no-ignore", &script])?);
+        let mut types = node_tool("tsc", ["--ignoreConfig", "--noEmit", "--checkJs", "--strict", &script])?;
+        types.args(["--target", "esnext", "--module", "preserve", "--moduleDetection", "force"]);
+        linters.push(types);
+    }
     all(linters.iter_mut().map(run))
 }
 
@@ -48,8 +50,7 @@ fn inline_script(page: &str) -> Result<PathBuf> {
     let text = fs::read_to_string(page)?;
     let (before, rest) = text.split_once(r#"<script type="module">"#).context("the page has no script")?;
     let (script, _) = rest.split_once("</script>").context("the script has no end")?;
-    let copy = env::current_exe()?
-        .with_file_name(Path::new(page).with_added_extension("js").file_name().context("a page")?);
+    let copy = env::current_exe()?.with_file_name(page.replace('/', "-") + ".js");
     fs::write(&copy, "\n".repeat(before.matches('\n').count()) + script)?;
     Ok(copy)
 }
