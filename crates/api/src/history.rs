@@ -14,9 +14,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_bucket::{BucketError, persist_for};
 use leasehold_model::{
     Format, FunctionId, NamespaceId, TenantId, VersionId,
-    catalog::{Catalog, Function},
+    catalog::{Cached, Catalog, Function},
     record::{Record, Unreadable},
-    version::{Binding, Version},
+    version::{Binding, Caching, Version},
 };
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +81,8 @@ pub struct Uploaded {
     /// Neither it nor its history could be read, so only its id is known. It may need any of the function's assets.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unread: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cache: Option<Caching>,
 }
 
 impl Uploaded {
@@ -105,7 +107,13 @@ impl Uploaded {
             services: version.bindings.values().filter_map(service).collect(),
             secrets: Some(version.secrets().map(|(name, _)| name.to_owned()).collect()),
             is_unread: false,
+            cache: version.cache,
         }
+    }
+
+    fn cached(&self) -> Option<Cached> {
+        let Caching { is_across_versions, .. } = self.cache.filter(|it| it.is_on)?;
+        Some(Cached { version: self.id, is_across_versions, has_assets: self.assets.is_some() })
     }
 
     fn unread(id: VersionId, number: u64, created_ms: u64, handlers: Vec<String>) -> Self {
@@ -121,6 +129,7 @@ impl Uploaded {
             services,
             secrets,
             is_unread: true,
+            cache: None,
         }
     }
 }
@@ -283,6 +292,7 @@ impl Api {
         function.history = Some(name);
         // A version with no share stays, for requests that ask for it by name.
         function.deployment = history.deployments.first().map(|now| now.versions.clone()).unwrap_or_default();
+        function.cached = history.versions.iter().filter_map(Uploaded::cached).collect();
         let handlers = |id| Some(&history.versions.iter().find(|version| Some(version.id) == id)?.handlers);
         for resource in draft.catalog.namespaces_run_by(function.id) {
             let Some((handler, refusal)) = self.offers.runs(resource).and_then(|it| it.handler) else {
@@ -321,6 +331,7 @@ mod tests {
             services: vec!["other".into()],
             secrets: None,
             is_unread: false,
+            cache: None,
         };
         let versions = vec![(VersionId([1; 16]), 100.0)];
         History {

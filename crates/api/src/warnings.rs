@@ -22,9 +22,6 @@ use crate::{Api, auth::Call, functions::ignored};
 const MOST_NAMED: usize = 16;
 const LONGEST_NAME_BYTES: usize = 100;
 
-/// Fields that Wrangler's config knows by another name.
-const IN_CONFIG: [(&str, &str); 1] = [("cache_options", "cache")];
-
 tokio::task_local! {
     static NO_EFFECT: Mutex<BTreeSet<String>>;
 }
@@ -87,8 +84,7 @@ pub fn read<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<(T, BTreeSet
 
 /// Notes a setting that the current request has, and that does nothing.
 pub fn has_no_effect(setting: &str) {
-    let renamed = IN_CONFIG.iter().find(|(sent, _)| *sent == setting).map_or(setting, |(_, name)| name);
-    let name = renamed[..renamed.floor_char_boundary(LONGEST_NAME_BYTES)].escape_debug().to_string();
+    let name = setting[..setting.floor_char_boundary(LONGEST_NAME_BYTES)].escape_debug().to_string();
     // A fuzz target has no request.
     _ = NO_EFFECT.try_with(|names| names.lock().insert(name));
 }

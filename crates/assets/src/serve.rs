@@ -33,12 +33,23 @@ impl Assets {
             Ok(site) => site,
             Err(error) => return Routed::Served(failure(&error)),
         };
-        let navigating = head.headers.get("sec-fetch-mode").is_some_and(|mode| mode == "navigate")
-            && navigation_prefers_assets(version);
-        match url_of(&head).and_then(|url| Some((site.route(&head.method, &url, navigating)?, url))) {
+        match Self::answer_of(&site, version, &head) {
             Some((answer, url)) => Routed::Served(self.respond(version, &site, answer, &head, &url).await),
             None => Routed::Function(Request::from_parts(head, body)),
         }
+    }
+
+    /// Whether [`Self::route`] would pass a request on to a version that has code. It reads no file.
+    pub async fn leaves_to_code(&self, version: &Version, head: &Parts) -> bool {
+        let Some(assets) = &version.assets else { return true };
+        let site = self.site(version.tenant, &assets.manifest).await;
+        site.is_ok_and(|site| Self::answer_of(&site, version, head).is_none())
+    }
+
+    fn answer_of<'a>(site: &'a Site, version: &Version, head: &Parts) -> Option<(Answer<'a>, Url)> {
+        let navigating = head.headers.get("sec-fetch-mode").is_some_and(|mode| mode == "navigate")
+            && navigation_prefers_assets(version);
+        url_of(head).and_then(|url| Some((site.route(&head.method, &url, navigating)?, url)))
     }
 
     /// Answers from the assets alone, as the `ASSETS` binding does.

@@ -1,6 +1,6 @@
 //! Takes a request to the node that [routing](crate::routing) chooses, and there to a process.
 
-use std::pin::pin;
+use std::{pin::pin, sync::Arc};
 
 use axum::{body::Body, response::IntoResponse};
 use http::{Request, Response, header::UPGRADE};
@@ -19,12 +19,24 @@ use crate::{
 
 impl Ingress {
     pub(crate) async fn dispatch(
-        &self,
+        self: &Arc<Self>,
         target: Target,
         rate: Rate,
         mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
         Place::claim(&mut request, target.tenant.id)?;
+        match self.cached(&target) {
+            Some(cached) => Box::pin(self.dispatch_cached(cached, target, rate, request)).await,
+            None => self.dispatch_uncached(target, rate, request).await,
+        }
+    }
+
+    pub(crate) async fn dispatch_uncached(
+        &self,
+        target: Target,
+        rate: Rate,
+        request: Request<Body>,
+    ) -> Result<Response<Body>, Refusal> {
         // A socket stays where it came in: it would gain nothing from a second hop but a second
         // node whose loss closes it. A depth is not passed between nodes.
         if !request.headers().contains_key(UPGRADE) && target.depth == 0 {

@@ -2,6 +2,7 @@
 //! its assets if it can be, and otherwise run here or on a node where the function is warm.
 
 mod admission;
+mod cached;
 mod cf;
 mod client;
 mod dispatch;

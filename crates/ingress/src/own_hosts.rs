@@ -53,7 +53,11 @@ impl Ingress {
             return Way::Answered(Refusal::Loop.into_response());
         }
         request.extensions_mut().insert(crate::admission::FromFunction);
-        Way::Answered(self.run_here(&target, request).await.into_response())
+        let response = self.run_here(&target, request).await.into_response();
+        Way::Answered(match self.cached(&target) {
+            Some(_) => self.services.workers_cache().bypassed(response),
+            None => response,
+        })
     }
 
     /// Where a request goes that need not leave the node.

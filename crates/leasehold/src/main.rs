@@ -17,6 +17,7 @@ mod logs;
 mod moment;
 mod node;
 mod process;
+mod purge;
 mod sale;
 mod status;
 mod table;
@@ -73,6 +74,8 @@ enum Command {
     Audit(audit::Arguments),
     /// Announce, list or cancel sales, for which the cluster spreads and warms a function beforehand
     Sale(sale::Arguments),
+    /// Drop answers that a function's `cache` setting has kept, on every node
+    Purge(purge::Arguments),
     /// Check the objects, bodies, code and assets in a bucket or a backup; no cluster need be running
     Verify(data::verify::Arguments),
     /// Copy what has changed in a cluster, which may be running, to a folder or another bucket
@@ -115,6 +118,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Logs(arguments) => logs::run(arguments).await,
         Command::Usage(arguments) => usage::run(arguments).await,
         Command::Audit(arguments) => audit::run(arguments).await,
+        Command::Purge(arguments) => purge::run(arguments).await,
         Command::Sale(arguments) => sale::run(arguments).await,
         Command::Verify(arguments) => data::verify::run(arguments).await,
         Command::Backup(arguments) => data::backup::take(arguments).await,

@@ -22,7 +22,7 @@ use self::{deleted::Deleted, namespaces::Namespaces, routes::Routes};
 pub use self::{
     hosts::{Domain, Domains, Hosts, MAX_HOST_BYTES},
     paths::respelt,
-    records::{CodeUpdate, Detail, Function, Limits, Namespace, Tenant},
+    records::{Cached, CodeUpdate, Detail, Function, Limits, Namespace, Tenant},
     routes::{Route, Scheme},
     sales::Sale,
     tokens::{Need, Terms, Token},

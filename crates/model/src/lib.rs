@@ -22,7 +22,7 @@ mod tally;
 mod transport;
 pub mod version;
 
-pub use cache::{LoadingLru, Lru};
+pub use cache::{FairLru, LoadingLru, Lru};
 pub use delay::Delay;
 pub use env::{Env, Machine, Task, Tick, TimedOut};
 pub use flaws::*;

@@ -28,6 +28,16 @@ pub struct Version {
     /// Of the resources that it binds by name, such as R2 buckets. Release 0.2.1 kept none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub bucket_names: BTreeMap<NamespaceId, String>,
+    /// If its config names `cache` at all. From format 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cache: Option<Caching>,
+}
+
+/// Wrangler's `cache` setting, for the default export.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Caching {
+    pub is_on: bool,
+    pub is_across_versions: bool,
 }
 
 impl Version {
@@ -48,6 +58,7 @@ impl Version {
             assets: None,
             cpu_ms: None,
             bucket_names: BTreeMap::new(),
+            cache: None,
         }
     }
 

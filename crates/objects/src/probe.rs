@@ -84,6 +84,7 @@ fn version(tenant: &Tenant, namespace: NamespaceId) -> Version {
         assets: None,
         cpu_ms: None,
         bucket_names: Default::default(),
+        cache: None,
     }
 }
 

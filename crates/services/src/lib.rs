@@ -46,6 +46,7 @@ use leasehold_runtime::config::Wiring;
 use self::service::{Node, Service};
 pub use self::{
     ai::{AiEndpoint, AiModel, AiModels},
+    cache::{Scope as CacheScope, WorkersCache},
     email::SmtpRelay,
     kv::{KvNews, KvWrites, Running, is_kv_write},
     revert::PutBack,

@@ -15,7 +15,7 @@ use leasehold_runtime::{Requester, Runtimes};
 
 use crate::{
     Definition, KvWrites, SERVICES,
-    cache::Cache,
+    cache::{Cache, WorkersCache},
     hyperdrive::Hyperdrive,
     kv::Kv,
     queue::Queues,
@@ -122,6 +122,10 @@ impl Services {
             Some(tenant) => self.get::<Cache>().binding(tenant, &requester.version, request).await,
             None => Error::no_route().in_status_line(),
         }
+    }
+
+    pub fn workers_cache(&self) -> &WorkersCache {
+        &self.get::<Cache>().workers
     }
 
     /// Answers the `CONNECT` of a Hyperdrive binding.

@@ -167,6 +167,8 @@ const DEPLOY: &str = "
     PUT @/routes
     PUT @/domains/records
     PUT @/schedules
+    POST @/cache/purge
+    POST @/cache/invalidate
     DELETE ~/workers/services/{function}
     DELETE ~/workers/workers/{function}
     PATCH ~/workers/workers/{function}/versions/latest

@@ -132,6 +132,7 @@ pub struct Export {
     renamed_to: String,
     transferred_to: String,
     transfer_from: String,
+    pub cache: Option<super::caching::Options>,
     /// A workflow's. Wrangler sends its settings again in a request of their own, where they take effect.
     name: String,
     #[serde(rename = "limits")]

@@ -1,6 +1,7 @@
 //! Functions, which Cloudflare's API calls scripts, services or Workers by turns.
 
 pub mod bindings;
+mod caching;
 pub mod classes;
 mod code_update;
 mod deployments;

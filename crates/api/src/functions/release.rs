@@ -51,6 +51,7 @@ pub struct Program {
     pub compatibility_date: String,
     pub compatibility_flags: Vec<String>,
     pub cpu_ms: Option<u32>,
+    pub cache: Option<version::Caching>,
     pub migrations: Option<Migrations>,
     pub exports: classes::Exports,
     pub code_update: Option<CodeUpdate>,
@@ -261,6 +262,7 @@ async fn with_program(
         assets: None,
         cpu_ms: program.cpu_ms,
         bucket_names: BTreeMap::new(),
+        cache: program.cache,
     })
 }
 

@@ -14,6 +14,7 @@ use serde_json::{Value, json, value::RawValue};
 
 use super::{
     bindings::{self, Keep},
+    caching,
     classes::{Exports, Migrations},
     code_update::{self, Strategy},
     describe, ignored,
@@ -58,6 +59,7 @@ struct Metadata {
     assets: Option<AssetsMetadata>,
     keep_assets: bool,
     limits: Option<Limits>,
+    cache_options: Option<caching::Options>,
     observability: Option<ignored::Observability>,
     annotations: Annotations,
     tail_consumers: Option<Vec<Value>>,
@@ -183,6 +185,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
     };
     let observability = metadata.observability.unwrap_or_default().possible(call);
     let code_update = code_update::read(call, metadata.code_update_strategy)?;
+    let cache = caching::read(call, metadata.cache_options, &metadata.exports, &code);
     let warning = ignored::upload_warning(call, &bindings, of_assets);
     annotations.extend(warning.map(|text| (ignored::ANNOTATION.into(), text)));
     Ok(Recipe {
@@ -194,6 +197,7 @@ async fn recipe(call: &Call, mut form: Form, deploy: bool) -> Result<Recipe> {
             migrations: metadata.migrations,
             exports: metadata.exports,
             code_update,
+            cache,
             observability,
             source_maps,
         }),

@@ -2,6 +2,7 @@
 //!
 //! [`Lru`] reads no clock and has no thread, so a simulated run that uses it can be replayed.
 
+mod fair;
 mod loading;
 
 use std::hash::Hash;
@@ -9,7 +10,7 @@ use std::hash::Hash;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 
-pub use self::loading::LoadingLru;
+pub use self::{fair::FairLru, loading::LoadingLru};
 
 /// What an entry costs beyond the weight that it declares.
 const OVERHEAD_BYTES: usize = 256;

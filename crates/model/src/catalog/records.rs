@@ -110,6 +110,17 @@ pub struct Function {
     /// With `observability.traces` on, the share of its invocations whose spans go to the collector.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub traced_share: Option<f64>,
+    /// Those of its kept versions that have Workers Cache on. From format 5.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cached: Vec<Cached>,
+}
+
+/// What a node must know to answer from a version's cache without reading its code.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cached {
+    pub version: VersionId,
+    pub is_across_versions: bool,
+    pub has_assets: bool,
 }
 
 /// Wrangler's `code_update_strategy`.
@@ -138,6 +149,7 @@ impl Function {
             history: None,
             logged_share: None,
             traced_share: None,
+            cached: Vec::new(),
         }
     }
 

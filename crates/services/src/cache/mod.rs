@@ -12,6 +12,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod workers;
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,7 +26,7 @@ use axum::{
 use futures::StreamExt;
 use http::{HeaderValue, Method, StatusCode};
 use hyper::ext::ReasonPhrase;
-use leasehold_api::service::Offer;
+use leasehold_api::service::{Offer, Routes};
 use leasehold_member::Owner;
 use leasehold_model::{
     Address, CallError, Format, NamespaceId, ObjectId, ObjectKey, ShardId, Shares, TenantId, catalog::Tenant,
@@ -38,7 +39,10 @@ use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
 use self::store::Store;
-pub use self::store::fuzz;
+pub use self::{
+    store::fuzz,
+    workers::{Scope, WorkersCache},
+};
 use crate::{
     service::{Definition, Node, Service},
     wire,
@@ -85,6 +89,8 @@ pub(crate) struct Cache {
     removals: Shares,
     /// Apart from `removals`, since every put takes one while the node is out of touch, and few turn out to need it.
     unsure_puts: Shares,
+    /// It shares only the rules of HTTP with the Cache API.
+    pub workers: WorkersCache,
 }
 
 impl Service for Cache {
@@ -96,10 +102,13 @@ impl Service for Cache {
     fn start(Node { native: node, .. }: &Node) -> Self {
         let store = Arc::new(Store::new(node.env.clone(), node.dir.clone()));
         let (swept, member) = (Arc::downgrade(&store), node.member.clone());
+        let workers = WorkersCache::new(node.clone());
+        let also_swept = workers.clone();
         tokio::spawn(async move {
             while let Some(store) = swept.upgrade() {
-                let catalog = member.catalog();
+                let (catalog, workers) = (member.catalog(), also_swept.clone());
                 _ = tokio::task::spawn_blocking(move || {
+                    workers.sweep();
                     store.sweep(|id| catalog.tenant(id).is_none() && catalog.revision(id) > 0)
                 })
                 .await;
@@ -109,6 +118,7 @@ impl Service for Cache {
         Self {
             node: node.clone(),
             store,
+            workers,
             unread: Shares::new(UNREAD_BYTES),
             removals: Shares::new(removal::MOST_UNFINISHED),
             unsure_puts: Shares::new(removal::MOST_UNFINISHED),
@@ -130,12 +140,20 @@ impl Service for Cache {
             _ if request.headers().contains_key(removal::PASS_ON) => cache.pass_on(ShardId(shard), id).await,
             _ => unanswered(request.method()),
         };
-        Router::new().route("/services/cache/{shard}/{id}", any(serve))
+        Router::new().route("/services/cache/{shard}/{id}", any(serve)).merge(self.workers.calls())
+    }
+
+    fn routes(&self) -> Routes {
+        Routes { account: self.workers.routes(), ..Routes::default() }
     }
 }
 
 impl Cache {
     pub async fn binding(&self, tenant: &Tenant, version: &Version, mut request: Request) -> Response {
+        // The Cache API never sends one, and `ctx.cache` shares its channel.
+        if request.method() == Method::POST {
+            return self.workers.purge(tenant, version.function, request).await;
+        }
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));
         let cf = request.headers_mut().remove(CF_HEADER);
@@ -246,11 +264,21 @@ impl Cache {
             "PURGE" if self.store.remove(key) => StatusCode::OK.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),
         };
-        // With a lease, it needn't wait for other objects' commits as the gate would.
-        let is_unsealed = storage.is_leased()
-            || matches!(self.node.env.timeout(PATIENCE, storage.gate().pass()).await, Ok(Ok(())));
-        if is_unsealed && !storage.has_released(shard) { response } else { unanswered(&method) }
+        if is_still_owner(&self.node, storage, shard).await { response } else { unanswered(&method) }
     }
+}
+
+/// Whether no heir had the shard when this was called.
+async fn is_still_owner(node: &NativeNode, storage: &Storage, shard: ShardId) -> bool {
+    // With a lease, it needn't wait for other objects' commits as the gate would.
+    let is_unsealed =
+        storage.is_leased() || matches!(node.env.timeout(PATIENCE, storage.gate().pass()).await, Ok(Ok(())));
+    is_unsealed && !storage.has_released(shard)
+}
+
+/// A time after which another node's is over, though their clocks' rates differ by the 18% that leases allow.
+fn outlasting(time: Duration) -> Duration {
+    time * 5 / 4
 }
 
 fn path_of(shard: ShardId, id: ObjectId) -> http::Uri {

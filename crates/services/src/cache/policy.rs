@@ -1,19 +1,21 @@
 //! What a shared HTTP cache may keep and for how long (RFC 9111), and when a match is "not modified".
 
-use http::{HeaderMap, StatusCode};
+use std::ops::Range;
+
+use http::{HeaderMap, HeaderName, StatusCode};
 use sha2::{Digest, Sha256};
 
-use crate::wire::{date_ms, header};
+use crate::wire::{byte_range, date_ms, header, range_items};
 
 const KEPT_STATUSES: [u16; 14] = [200, 203, 204, 300, 301, 302, 303, 307, 308, 404, 405, 410, 414, 501];
 
 /// It outranks `CDN-Cache-Control`, which outranks `Cache-Control` and `Expires` (RFC 9213), and is not passed on.
-const OURS_ALONE: &str = "cloudflare-cdn-cache-control";
+pub(super) const OURS_ALONE: &str = "cloudflare-cdn-cache-control";
 /// A header for CDNs that has none of these is passed over, as when it is empty.
 const DECIDING: [&str; 7] =
     ["max-age", "s-maxage", "public", "private", "no-store", "no-cache", "must-revalidate"];
 
-struct Directives(Vec<(String, String)>);
+pub(super) struct Directives(Vec<(String, String)>);
 
 impl Directives {
     fn of(headers: &HeaderMap, name: &str) -> Self {
@@ -37,11 +39,30 @@ impl Directives {
         Self(directives.collect())
     }
 
-    fn get(&self, name: &str) -> Option<&str> {
-        self.0.iter().find(|(found, _)| found == name).map(|(_, value)| value.as_str())
+    /// Those of the header that outranks the others, and whether that is one for CDNs.
+    pub fn deciding(response: &HeaderMap) -> (Self, bool) {
+        let mut for_cdns = [OURS_ALONE, "cdn-cache-control"].into_iter().map(|name| Self::of(response, name));
+        let found = for_cdns.find(|directives| directives.has_any(&DECIDING));
+        found.map_or_else(|| (Self::of(response, "cache-control"), false), |found| (found, true))
     }
 
-    fn has_any(&self, names: &[&str]) -> bool {
+    /// The headers that a list names. `None` if it has anything else, or `*`.
+    pub fn names_in(headers: &HeaderMap, list: &str) -> Option<Vec<String>> {
+        let lines =
+            headers.get_all(list).into_iter().flat_map(|line| line.as_bytes().split(|it| *it == b','));
+        let name = |item| HeaderName::from_bytes(item).ok().filter(|it| it != "*").map(|it| it.to_string());
+        lines.map(<[u8]>::trim_ascii).filter(|item| !item.is_empty()).map(name).collect()
+    }
+
+    pub fn all(&self, name: &str) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(move |(found, _)| found == name).map(|(_, value)| value.as_str())
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.all(name).next()
+    }
+
+    pub fn has_any(&self, names: &[&str]) -> bool {
         names.iter().any(|name| self.get(name).is_some())
     }
 }
@@ -54,11 +75,9 @@ pub(super) fn lifetime_ms(
     response: &mut HeaderMap,
     now_ms: u64,
 ) -> Option<u64> {
-    let has_a_say = |name: &&str| Directives::of(response, name).has_any(&DECIDING);
-    let for_cdns = [OURS_ALONE, "cdn-cache-control"].into_iter().find(has_a_say);
-    let directives = Directives::of(response, for_cdns.unwrap_or("cache-control"));
+    let (directives, is_for_cdns) = Directives::deciding(response);
     response.remove(OURS_ALONE);
-    for (_, what) in directives.0.iter().filter(|(name, _)| name == "private") {
+    for what in directives.all("private") {
         if what != "set-cookie" {
             return None;
         }
@@ -77,7 +96,7 @@ pub(super) fn lifetime_ms(
     let made_ms = date("date").unwrap_or(now_ms);
     let lifetime_ms = if let Some(age) = directives.get("s-maxage").or(directives.get("max-age")) {
         seconds(age)
-    } else if for_cdns.is_none() && response.contains_key("expires") {
+    } else if !is_for_cdns && response.contains_key("expires") {
         date("expires")?.saturating_sub(made_ms)
     } else {
         made_ms.saturating_sub(date("last-modified")?) / 10
@@ -94,8 +113,33 @@ pub(super) fn variant(request: &HeaderMap, response: &HeaderMap) -> [u8; 32] {
     Sha256::digest(format!("{values:?}")).into()
 }
 
+/// The status and the part of a body that answer a request's conditions and range. It adds `Content-Range`.
+pub(super) fn select(
+    request: &HeaderMap,
+    status: StatusCode,
+    response: &mut HeaderMap,
+    size: u64,
+) -> (StatusCode, Range<u64>) {
+    if is_not_modified(request, response) {
+        return (StatusCode::NOT_MODIFIED, 0..0);
+    }
+    // Several ranges get the whole body, as HTTP allows.
+    let asked = header(request, "range")
+        .filter(|text| status == StatusCode::OK && !text.contains(',') && may_be_partial(request, response));
+    let (status, part, text) = match asked.map(|text| byte_range(range_items(text)?, size)) {
+        None => return (status, 0..size),
+        Some(Some(part)) if !part.is_empty() => {
+            let text = format!("bytes {}-{}/{size}", part.start, part.end - 1);
+            (StatusCode::PARTIAL_CONTENT, part, text)
+        }
+        Some(_) => (StatusCode::RANGE_NOT_SATISFIABLE, 0..0, format!("bytes */{size}")),
+    };
+    response.insert("content-range", text.try_into().expect("it is plain text"));
+    (status, part)
+}
+
 /// With `If-Range`, a part is only for a client that has the rest of this very body.
-pub(super) fn may_be_partial(request: &HeaderMap, response: &HeaderMap) -> bool {
+fn may_be_partial(request: &HeaderMap, response: &HeaderMap) -> bool {
     request.get("if-range").is_none_or(|wanted| {
         !wanted.as_bytes().starts_with(b"W/")
             && ["etag", "last-modified"].iter().any(|name| response.get(*name) == Some(wanted))

@@ -135,28 +135,13 @@ impl Store {
         }
         let mut headers = entry.headers.clone();
         headers.insert(STATUS, HeaderValue::from_static("HIT"));
-        if policy::is_not_modified(request, &headers) {
+        let (status, range) = policy::select(request, entry.status, &mut headers, entry.size);
+        if status != entry.status {
             headers.remove(REASON);
-            return Some((StatusCode::NOT_MODIFIED, headers).into_response());
+            if range.is_empty() {
+                return Some((status, headers).into_response());
+            }
         }
-        // Several ranges get the whole body, as HTTP allows.
-        let asked = wire::header(request, "range").filter(|text| {
-            entry.status == StatusCode::OK && !text.contains(',') && policy::may_be_partial(request, &headers)
-        });
-        let (status, range) = match asked.map(|text| wire::byte_range(wire::range_items(text)?, entry.size)) {
-            None => (entry.status, 0..entry.size),
-            Some(Some(range)) if !range.is_empty() => {
-                let text = format!("bytes {}-{}/{}", range.start, range.end - 1, entry.size);
-                headers.insert("content-range", text.try_into().ok()?);
-                headers.remove(REASON);
-                (StatusCode::PARTIAL_CONTENT, range)
-            }
-            Some(_) => {
-                headers.insert("content-range", format!("bytes */{}", entry.size).try_into().ok()?);
-                headers.remove(REASON);
-                return Some((StatusCode::RANGE_NOT_SATISFIABLE, headers).into_response());
-            }
-        };
         let mut response = entry.body.read(range).await.ok()?;
         *response.status_mut() = status;
         response.headers_mut().extend(headers);

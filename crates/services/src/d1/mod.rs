@@ -132,6 +132,7 @@ fn database_code(database: &Namespace) -> Version {
         // For imports and exports. The owner ends a query long before.
         cpu_ms: Some(TRANSFER_TIME.as_millis() as u32),
         bucket_names: Default::default(),
+        cache: None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The workerd configuration of one process: a version's code, with every binding led to the node.
 
 mod afterwork;
+mod cache;
 mod calls;
 mod encode;
 mod events;
@@ -207,6 +208,7 @@ impl Plan<'_> {
         platform::wire(&mut worker, &mut config, version, self.wirings);
         calls::wire(&mut worker, &mut config, version, role, self.tenant.is_drill);
         if role != Role::Check {
+            cache::wire(&mut worker, &mut config, version);
             afterwork::wire(&mut worker, &mut config);
         }
         if let Some(share) = self.traced_share {

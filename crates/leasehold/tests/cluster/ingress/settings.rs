@@ -56,6 +56,6 @@ async fn only_dev_uses_local_secrets_and_a_deploy_names_what_has_no_effect() {
 
     create_tenant(&cluster, "acme").await;
     let deployed = cluster.run(&["deploy", project.path().to_str().unwrap(), "--tenant", "acme"]).await;
-    succeeds(deployed, "no effect on Leasehold: cache, limits.subrequests.");
+    succeeds(deployed, "no effect on Leasehold: limits.subrequests.");
     assert_eq!(cluster.host("shop.acme.localhost").get("/").await.text(), "undefined live");
 }

@@ -24,6 +24,7 @@ mod r2;
 mod r2_deletion;
 mod r2_s3;
 pub mod secrets_store;
+mod workers_cache;
 mod workflows;
 
 use futures::future::join_all;

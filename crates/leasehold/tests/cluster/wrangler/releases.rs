@@ -188,7 +188,7 @@ async fn every_kind_of_upload_names_what_has_no_effect(project: Project) {
     // The first deploy of a function is another request than the later ones.
     for command in ["deploy", "deploy", "versions upload"] {
         let printed = project.run(command).await;
-        assert!(printed.contains("Leasehold: cache, limits.subrequests"), "{printed}");
+        assert!(printed.contains("Leasehold: limits.subrequests"), "{printed}");
         assert!(printed.contains("IMAGES (images), SEARCH (ai_search_namespace)"), "{printed}");
         assert!(!printed.contains("observability"), "{printed}");
         // It is no part of a version.

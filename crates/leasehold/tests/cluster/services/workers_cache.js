@@ -1,0 +1,55 @@
+// A request's `give-*` headers become its answer's, and each answer is a new random text.
+import { DurableObject, WorkerEntrypoint, cache } from "cloudflare:workers";
+
+export class Stock extends DurableObject {
+  reads = 0;
+
+  async read(pause) {
+    const answer = { count: (await this.ctx.storage.get("count")) ?? 0, reads: ++this.reads };
+    await scheduler.wait(pause);
+    return answer;
+  }
+
+  async add() {
+    const count = ((await this.ctx.storage.get("count")) ?? 0) + 1;
+    await this.ctx.storage.put("count", count);
+    return count;
+  }
+}
+
+export class Inner extends WorkerEntrypoint {
+  purge(options) {
+    return this.ctx.cache.purge(options);
+  }
+}
+
+export default {
+  async fetch(request, env, ctx) {
+    const { pathname } = new URL(request.url);
+    const stock = env.STOCK.getByName("one");
+    if (request.method === "POST" && pathname === "/add") {
+      const count = await stock.add();
+      return Response.json({ count, ...(await ctx.cache.purge({ tags: ["stock"] })) });
+    }
+    if (request.method === "POST") {
+      const options = await request.json();
+      const ways = {
+        "/purge": () => ctx.cache.purge(options),
+        "/invalidate": () => ctx.cache.invalidate(options),
+        "/imported": () => cache.purge(options),
+        "/inner": () => ctx.exports.Inner.purge(options),
+        "/env": () => Object.keys(env),
+      };
+      return Response.json(await ways[pathname]());
+    }
+    const given = [...request.headers].filter(([name]) => name.startsWith("give-")).map(([name, value]) => [name.slice(5), value]);
+    const { status = 200, size = 36, pause = 0, endless, ...headers } = Object.fromEntries(given);
+    if (pathname === "/stock") return Response.json(await stock.read(Number(pause)), { headers });
+    await scheduler.wait(Number(pause));
+    if (headers.etag && headers.etag === request.headers.get("if-none-match")) return new Response(null, { status: 304 });
+    const text = crypto.randomUUID().padEnd(size, ".");
+    const start = (controller) => controller.enqueue(new TextEncoder().encode(text));
+    const pull = async (controller) => (endless === "no" ? controller.close() : scheduler.wait(60_000));
+    return new Response(endless ? new ReadableStream({ start, pull }) : text, { status: Number(status), headers });
+  },
+};

@@ -1,0 +1,131 @@
+//! The node that puts a function's purges in order: the owner of the shard that the function hashes to. It saves nothing.
+//!
+//! A node that hears the purges from it may trust them for a [`LOAN`]. A purge returns once each node with a loan has been
+//! told, or its loan has run out. A new register doesn't know who had loans from the last, so it waits one out:
+//!
+//! ```text
+//! node        asks ├──────── trusts ────────┤
+//! old owner      answers, with its lease     lost
+//! heir                                        new register ├── a loan's time ──┤ its first purge returns
+//! ```
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use axum::Router;
+use futures::future::join_all;
+use leasehold_model::{Address, Epoch, NamespaceId, ObjectId, ObjectKey, Tick};
+use leasehold_native::{Failure, Place, Unserved};
+use leasehold_storage::Storage;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::{
+    Scope, WorkersCache,
+    following::{RECALL, Recall},
+    purges::{Purge, Purges, Stamp},
+};
+use crate::cache::{is_still_owner, outlasting};
+
+pub(super) const LOAN: Duration = Duration::from_secs(1);
+const CALL: &str = "cache.purges";
+
+pub(super) struct Register {
+    epoch: Epoch,
+    /// No loan of an earlier register lasts past this.
+    alone_from: Tick,
+    state: Mutex<State>,
+}
+
+struct State {
+    purges: Purges,
+    /// When each node's is over by any clock.
+    loans: HashMap<Address, Tick>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Errand {
+    Hear { node: Address, after: Stamp },
+    Purge(Purge),
+}
+
+impl WorkersCache {
+    /// It is safe to repeat. Only [`Errand::Hear`] gives purges.
+    pub(super) async fn ask_register(&self, scope: Scope, errand: Errand) -> Result<Option<Purges>, Failure> {
+        let id = ObjectId(Sha256::digest(scope.function.0).into());
+        let key = ObjectKey { kind: crate::kv::KIND, namespace: NamespaceId(scope.tenant.0), id };
+        let (place, call) = (Place { shard: key.shard(scope.group), key }, (scope, errand));
+        self.node.on_owner(CALL, place, &call, |storage| self.clone().run(storage, place, call.clone())).await
+    }
+
+    pub(super) fn register_calls(&self) -> Router {
+        let cache = self.clone();
+        self.node.as_owner(CALL, move |storage, place, call| cache.clone().run(storage, place, call))
+    }
+
+    async fn run(
+        self,
+        storage: Storage,
+        place: Place,
+        (scope, errand): (Scope, Errand),
+    ) -> Result<Option<Purges>, Unserved> {
+        let (env, epoch) = (&self.node.env, self.node.member.epoch(place.shard));
+        let mut found = None;
+        self.registers.update(scope.tenant, scope.function, |old| {
+            let register = old.filter(|old| old.epoch == epoch).cloned().unwrap_or_else(|| {
+                let state = Mutex::new(State { purges: Purges::new(env.random()), loans: HashMap::new() });
+                Arc::new(Register { epoch, alone_from: env.now() + outlasting(LOAN), state })
+            });
+            // Under the lock that evicts, so that a register which has been replaced gives no loan and takes no purge.
+            let (mut state, now) = (register.state.lock(), env.now());
+            state.loans.retain(|_, end| *end > now);
+            let news = match errand {
+                Errand::Hear { node, after } => {
+                    state.loans.insert(node, now + outlasting(LOAN));
+                    Ok(state.purges.news_for(after))
+                }
+                Errand::Purge(purge) => {
+                    state.purges.add([purge.into()]);
+                    Err(state.loans.clone())
+                }
+            };
+            let weight = state.purges.weight() + state.loans.len() * 128;
+            drop(state);
+            found = Some((register.clone(), news));
+            Some((register, weight))
+        });
+        let (register, news) = found.expect("the update ran");
+        if !is_still_owner(&self.node, &storage, place.shard).await
+            || self.node.member.epoch(place.shard) != epoch
+        {
+            return Err(Unserved::NotHere);
+        }
+        let loans = match news {
+            Ok(news) => return Ok(Some(news)),
+            Err(loans) => loans,
+        };
+        join_all(loans.into_iter().map(|(node, end)| self.end_loan(scope, &register, node, end))).await;
+        env.sleep_until(register.alone_from).await;
+        Ok(None)
+    }
+
+    async fn end_loan(&self, scope: Scope, register: &Register, node: Address, end: Tick) {
+        let recall = Recall { tenant: scope.tenant, function: scope.function };
+        let told = async {
+            if node == *self.node.member.address() {
+                self.recall(recall);
+            } else if self.node.send::<()>(&node, RECALL, &recall).await.is_err() {
+                std::future::pending::<()>().await;
+            }
+        };
+        tokio::select! {
+            () = told => {}
+            () = self.node.env.sleep_until(end) => {}
+        }
+        // It may have taken a new loan meanwhile.
+        let loans = &mut register.state.lock().loans;
+        if loans.get(&node) == Some(&end) {
+            loans.remove(&node);
+        }
+    }
+}
