@@ -63,7 +63,7 @@ What merged silently and would have been wrong, besides the three that the revie
 
 All of these compiled.
 
-- **Limited tokens could do everything.** A token's limits and its audit entry are task-locals, and 0.5.0 answers the API on threads of its own. With no task-local there were no limits, so a read-only token dropped a table. Nine tests failed.
+- **Limited tokens could do everything.** A token's limits and its audit entry are task-locals, and 0.5.0 answers the API on threads of its own. With no task-local there were no limits, so a read-only token dropped a table. Nine tests failed. A task with no task-local may now only read, so the next such slip fails a write instead of allowing one. We did not move the limits into the request's own value: the operator's routes and the services change the catalog without one, and would have lost the check.
   They are now carried over. A flag that no signature shows, and whose absence means "allowed", is a poor design. The limits should travel in the `Call`.
 - **Workflows had no quota, and calls to objects were not counted.** Those lines were in files that had been put back whole. A search of all that was left out, for the features' words, found no more.
 - **A loaded Worker's tail got nothing.** Since 0.5.0 a stub from `ctx.exports` is a proxy's, which has no `tail` handler.

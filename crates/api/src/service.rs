@@ -14,7 +14,7 @@ use serde_json::{Map, Value};
 
 use crate::{Api, envelope::unquoted};
 pub use crate::{
-    access::function::require_whole_tenant,
+    access::{function::require_whole_tenant, unlimited},
     audit::{Act, Failed, note, note_sql, save_entry},
     auth::{Call, Caller, Ticket},
     bounds::{holding, keeping},

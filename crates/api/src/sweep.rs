@@ -126,7 +126,7 @@ impl Api {
             .saturating_sub(2 * Uploading::LIFETIME.as_millis() as u64);
         let Some(newest_ms) = unused.iter().map(|file| file.started_ms).max() else { return Ok(true) };
         if unused.iter().any(|file| file.started_ms < expired_ms) {
-            self.fence_uploads(tenant, expired_ms).await?;
+            crate::access::unlimited(self.fence_uploads(tenant, expired_ms)).await?;
         }
 
         // Only a catalog that holds the fence can say that a file is unused for good.

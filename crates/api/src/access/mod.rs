@@ -33,12 +33,19 @@ tokio::task_local! {
     static LIMITS: Option<Terms>;
 }
 
-/// Those of the current request's token, if it is read-only or for one function.
+/// Those of the current request's token, if it is read-only or for one function. A task that has not been told whose
+/// work it does may only read.
 pub fn limits() -> Option<Terms> {
-    LIMITS.try_with(Clone::clone).ok().flatten()
+    let unknown = || Terms { name: "unknown".into(), expires_ms: None, read_only: true, function: None };
+    LIMITS.try_with(Clone::clone).unwrap_or_else(|_| Some(unknown()))
 }
 
-/// Lets another task do the current request's `work`. Without this it would have no limits, and leave no notes.
+/// For the cluster's own `work`, or that of a caller who has been checked in another way.
+pub fn unlimited<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    LIMITS.scope(None, work)
+}
+
+/// Lets another task do the current request's `work`. Without this it could change nothing, and would leave no notes.
 pub(crate) fn carried<F: Future>(work: F) -> impl Future<Output = F::Output> {
     LIMITS.scope(limits(), audit::carried(work))
 }
@@ -111,7 +118,7 @@ async fn admit(State(api): State<Api>, request: Request, next: Next) -> Result<R
     parts.extensions.insert(identity.clone());
     // The handler refuses it, unless the route takes a ticket or needs nothing.
     let Ok(Identity { caller, .. }) = identity else {
-        return Ok(next.run(Request::from_parts(parts, body)).await);
+        return Ok(unlimited(next.run(Request::from_parts(parts, body))).await);
     };
     let token = caller.token().and_then(|hash| catalog.token(&hash));
     let limits = token.and_then(|token| token.limits()).cloned();
@@ -132,5 +139,18 @@ async fn admit(State(api): State<Api>, request: Request, next: Next) -> Result<R
         api.record_any_change(act, answer.map(Ok)).await
     } else {
         api.record(act, answer).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{function::require_whole_tenant, *};
+
+    #[tokio::test]
+    async fn a_task_that_is_not_told_whose_work_it_does_may_only_read() {
+        let may_change = async || require_whole_tenant("change it").is_ok();
+        let spawned = async { (tokio::spawn(may_change()).await, tokio::spawn(carried(may_change())).await) };
+        let (untold, told) = unlimited(spawned).await;
+        assert_eq!((untold.unwrap(), told.unwrap()), (false, true));
     }
 }

@@ -3,7 +3,7 @@
 
 use axum::response::IntoResponse;
 use http::StatusCode;
-use leasehold_api::service::{Act, Caller};
+use leasehold_api::service::{Act, Caller, unlimited};
 use leasehold_model::catalog::{Need, Token};
 use s3s::{
     S3Error, S3Request, S3Result,
@@ -47,7 +47,8 @@ impl Visit {
             path: &path,
         };
         let answer = async {
-            let failure = outcome.insert(run(request).await).as_ref().err();
+            // The key has been checked for this operation.
+            let failure = outcome.insert(unlimited(run(request)).await).as_ref().err();
             failure.and_then(S3Error::status_code).unwrap_or(StatusCode::OK).into_response()
         };
         self.api.record(act, answer).await.map_err(errors::of)?;
