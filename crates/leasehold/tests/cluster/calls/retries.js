@@ -103,6 +103,7 @@ export default {
   async fetch({ url }, env) {
     const cart = (retry, name = "one") => env.CARTS.getByName(name, { retry: { timeoutMs: 60_000, ...retry } });
     if (url.endsWith("runs")) return Response.json({ ...(await cart().runs()), ...(await cart({}, "two").runs()) });
+    if (url.endsWith("set")) return Response.json(await cart().set("set", true));
     if (url.endsWith("impatient")) {
       const stub = cart();
       const blocked = stub.block().then(() => "The block ended first");

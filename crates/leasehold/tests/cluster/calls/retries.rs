@@ -65,3 +65,20 @@ async fn a_fetch_ends_with_its_signal_though_its_object_can_answer_no_question()
     let app = cluster.deploy(carts()).await;
     assert_eq!(app.get("/impatient").await.ok().text(), "TimeoutError");
 }
+
+#[tokio::test]
+async fn a_mark_that_a_deploy_adds_repeats_no_call_that_unmarked_code_began() {
+    let cluster = Cluster::start(1).await;
+    let unmarked = CODE.replace("retryable(this", "Array(this");
+    cluster.deploy(Script::new("carts", &unmarked).object("CARTS", "Cart")).await;
+    let binding = json!({ "type": "durable_object_namespace", "name": "CARTS", "class_name": "Cart", "script_name": "carts" });
+    let app = cluster.deploy(Script::new("shop", &unmarked).binding(binding)).await;
+    let runs = async || app.get("/runs").await.ok().json()["set"].clone();
+    let cut = async {
+        eventually("the call runs", async || (runs().await == 1).then_some(())).await;
+        cluster.deploy(carts().immediately()).await;
+    };
+    tokio::join!(app.get("/set"), cut);
+    let runs = runs().await;
+    leasehold_testbed::expected_failure("ran again", async { assert_eq!(runs, 1, "it ran again") }).await;
+}
