@@ -1,8 +1,9 @@
-//! `leasehold deploy`: runs Wrangler against the cluster. Wrangler and the project's build get a
+//! `leasehold deploy`: runs Wrangler or `cf` against the cluster. That and the project's build get a
 //! short-lived token for one tenant, and never the operator's.
 
 mod databases;
 mod dev_vars;
+mod tool;
 
 use std::{
     ffi::OsString,
@@ -10,17 +11,15 @@ use std::{
     process::Stdio,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use leasehold_api::{DEV_TENANT, Grant, LATER_ANNOTATION};
-use leasehold_runtime::{Tools, quiet_wrangler};
+use leasehold_runtime::quiet_wrangler;
 use serde_json::Value;
 use tokio::process::Command;
 
+use self::tool::{Project, Tool};
 use crate::cluster_file::{ClusterFile, Target};
 
-/// The last is where build tools such as Vite tell Wrangler about the config that they wrote.
-const CONFIGS: [&str; 4] =
-    ["wrangler.jsonc", "wrangler.json", "wrangler.toml", ".wrangler/deploy/config.json"];
 /// How the names begin of variables that hold other credentials or lead to them. Wrangler would
 /// prefer some, and a build has no business with any.
 const WITHHELD: [&str; 11] = [
@@ -39,7 +38,7 @@ const WITHHELD: [&str; 11] = [
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A Wrangler project's folder, or its config file
+    /// A project's folder, or its config file
     #[arg(default_value = ".")]
     project: PathBuf,
     #[command(flatten)]
@@ -47,19 +46,18 @@ pub struct Arguments {
     /// The tenant to deploy to
     #[arg(long, default_value = DEV_TENANT)]
     tenant: String,
-    /// The environment in the project's config to deploy
+    /// The environment in the project's config to deploy, or its mode for cf
     #[arg(long, short)]
     env: Option<String>,
-    /// More arguments for `wrangler deploy`
-    #[arg(last = true, value_name = "WRANGLER ARGUMENTS")]
-    wrangler: Vec<OsString>,
+    /// More arguments for `wrangler deploy` or `cf deploy`
+    #[arg(last = true, value_name = "ARGUMENTS")]
+    more: Vec<OsString>,
 }
 
-pub async fn run(Arguments { project, cluster, tenant, env, mut wrangler }: Arguments) -> Result<()> {
+pub async fn run(Arguments { project, cluster, tenant, env, more }: Arguments) -> Result<()> {
     let cluster = cluster.read()?;
-    wrangler.extend(env.map(|name| format!("--env={name}").into()));
-    let Some(host) = deploy(&cluster, &project, &tenant, wrangler).await?.map(|deployed| deployed.host)
-    else {
+    let project = Project::at(&project, env.as_deref(), more)?;
+    let Some(host) = deploy(&cluster, project, &tenant).await?.map(|deployed| deployed.host) else {
         return Ok(());
     };
     match cluster.nodes.first().and_then(|node| node.url.trim_end_matches('/').rsplit(':').next()) {
@@ -73,7 +71,10 @@ pub async fn run(Arguments { project, cluster, tenant, env, mut wrangler }: Argu
 pub async fn deploy_project(cluster: &ClusterFile, project: &Path, tenant: &str) -> Result<String> {
     let secrets = dev_vars::collect(project.parent().filter(|_| project.is_file()).unwrap_or(project))?;
     let arguments = secrets.iter().flat_map(|file| ["--secrets-file".into(), file.path().into()]).collect();
-    Ok(deploy(cluster, project, tenant, arguments).await?.context("Wrangler deployed nothing")?.function)
+    Ok(deploy(cluster, Project::at(project, None, arguments)?, tenant)
+        .await?
+        .context("nothing was deployed")?
+        .function)
 }
 
 /// Node, for running a project's own code.
@@ -91,40 +92,21 @@ struct Deployed {
     host: String,
 }
 
-/// `None` if Wrangler was asked for a dry run.
-async fn deploy(
-    cluster: &ClusterFile,
-    project: &Path,
-    tenant: &str,
-    mut arguments: Vec<OsString>,
-) -> Result<Option<Deployed>> {
-    let mut folder =
-        project.canonicalize().with_context(|| format!("cannot find the project {}", project.display()))?;
-    if folder.is_file() {
-        arguments.extend(["--config".into(), folder.clone().into()]);
-        folder.pop();
-    } else if arguments.is_empty() && !CONFIGS.iter().any(|name| folder.join(name).is_file()) {
-        bail!("{} has no wrangler.jsonc, wrangler.json or wrangler.toml", folder.display());
-    }
+/// `None` after a dry run.
+async fn deploy(cluster: &ClusterFile, project: Project, tenant: &str) -> Result<Option<Deployed>> {
     let Grant { account_id, token, domain } = cluster.client()?.grant(tenant).await?;
-    let own = folder
-        .ancestors()
-        .map(|folder| folder.join("node_modules/wrangler/bin/wrangler.js"))
-        .find(|path| path.is_file());
-    let wrangler = match own {
-        Some(own) => own,
-        None => Tools::new(Tools::default_cache()).wrangler().await?,
-    };
+    let script = project.script().await?;
+    let Project { tool, folder, arguments } = project;
     let dry_run = arguments.iter().any(|argument| argument == "--dry-run");
     let scratch = tempfile::tempdir()?;
     let report = scratch.path().join("report.ndjson");
 
     let (client, account) = (cluster.client()?, account_id.to_string());
     let databases = databases::ids(&client, &account).await?;
-    let invocation = [vec![wrangler.clone().into()], arguments.clone()].concat();
+    let invocation = [vec![script.clone().into()], arguments.clone()].concat();
 
     let mut command = node_in(&folder);
-    command.arg(wrangler).arg("deploy").args(arguments);
+    command.arg(script).arg("deploy").args(arguments);
     // As under `npm run` or `npx`, a build command finds the programs of the project's packages.
     // PATH has no way to name a folder with a colon in it.
     let programs = (folder.ancestors().map(|folder| folder.join("node_modules/.bin")))
@@ -139,15 +121,18 @@ async fn deploy(
         // Wrangler would prefer a global key from `.env`, which fills any variable that is unset or empty.
         ("CLOUDFLARE_API_KEY", &token),
         ("CLOUDFLARE_ACCOUNT_ID", &account_id.to_string()),
+        ("CF_SEND_TELEMETRY", "false"),
     ]);
-    let status = command.status().await.context("cannot run node, which Wrangler needs")?;
-    // A deploy that fails in a later step has created them too.
-    if let Err(error) = databases::name_new(&client, &account, &databases, &folder, &invocation).await {
+    let status = command.status().await.with_context(|| format!("cannot run node, which {tool} needs"))?;
+    // A deploy that fails in a later step has created them too. `cf` names its own.
+    if tool == Tool::Wrangler
+        && let Err(error) = databases::name_new(&client, &account, &databases, &folder, &invocation).await
+    {
         eprintln!(
             "A new D1 database is named after its Worker and binding, not its database_name: {error:#}"
         );
     }
-    ensure!(status.success(), "Wrangler could not deploy {}", project.display());
+    ensure!(status.success(), "{tool} could not deploy {}", folder.display());
     if dry_run {
         return Ok(None);
     }
@@ -158,7 +143,7 @@ async fn deploy(
         .find_map(|entry| {
             Some((entry["worker_name"].as_str()?.to_owned(), entry["version_id"].as_str()?.to_owned()))
         })
-        .context("Wrangler ended without deploying")?;
+        .with_context(|| format!("{tool} ended without deploying"))?;
     let path = ["workers", "scripts", &function, "versions", &version];
     match client.call_account::<Value>(reqwest::Method::GET, &account, &path, Value::Null).await {
         Ok(shown) => {

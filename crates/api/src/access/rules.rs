@@ -33,6 +33,7 @@ const NAMES: &str = "
     GET ~/tokens/verify
     GET ~/containers/applications
     GET ~/workers/scripts
+    GET ~/workers/workers
     GET ~/workers/subdomain
     GET ~/workers/domains
     GET ~/workers/domains/records
@@ -77,6 +78,7 @@ const READ: &str = "
     DELETE @/tails/{tail}
     GET ~/workers/services/{function}
     GET ~/workers/workers/{function}
+    GET ~/workers/workers/{function}/versions/**
     GET ~/workers/tails/by-consumer/{function}
     GET ~/workers/dispatch/namespaces/{resource}/scripts
     GET ~/workers/dispatch/namespaces/{resource}/scripts/{script}

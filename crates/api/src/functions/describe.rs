@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// For any other source, Wrangler asks before it overwrites a function.
-const SOURCE: &str = "wrangler";
+pub const SOURCE: &str = "wrangler";
 
 pub fn script(function: &Function, history: &History) -> Value {
     json!({
@@ -47,18 +47,6 @@ pub async fn service(call: Call) -> Reply {
     let environment =
         json!({ "environment": "production", "script": script(function, &*call.history(function).await?) });
     ok(json!({ "id": function.name, "default_environment": environment, "environments": [environment] }))
-}
-
-pub async fn worker(call: Call) -> Reply {
-    let function = call.function()?;
-    let host = format!("{}.{}.{}", function.name, call.tenant.name, call.base_domain);
-    let subdomain = json!({
-        "enabled": function.subdomain,
-        "url": format!("https://{host}"),
-        "previews_enabled": function.previews.is_some(),
-        "preview_url_suffix": format!("-{host}"),
-    });
-    ok(json!({ "id": function.id, "name": function.name, "subdomain": subdomain }))
 }
 
 pub async fn account_subdomain(call: Call) -> Reply {
@@ -91,7 +79,7 @@ fn in_brief(uploaded: &Uploaded) -> Value {
     })
 }
 
-fn runtime(version: &Version) -> Value {
+pub fn runtime(version: &Version) -> Value {
     let mut runtime = json!({
         "usage_model": "standard",
         "compatibility_date": version.compatibility_date,
@@ -165,11 +153,15 @@ pub async fn content(call: Call) -> Result<Response> {
     }
 }
 
+pub fn content_type(module: &Module) -> &'static str {
+    MODULE_TYPES.iter().find(|(_, known)| *known == module.kind).map_or("", |(text, _)| text)
+}
+
 fn form(modules: &[Module], boundary: &str) -> Vec<u8> {
     let mut body = Vec::new();
-    for Module { name, kind, content } in modules {
+    for module @ Module { name, content, .. } in modules {
         let name = name.replace('"', "%22").replace('\r', "%0D").replace('\n', "%0A");
-        let content_type = MODULE_TYPES.iter().find(|(_, known)| known == kind).map_or("", |(text, _)| text);
+        let content_type = content_type(module);
         let disposition = format!("Content-Disposition: form-data; name=\"{name}\"; filename=\"{name}\"");
         body.extend(format!("--{boundary}\r\n{disposition}\r\nContent-Type: {content_type}\r\n\r\n").bytes());
         body.extend_from_slice(content);

@@ -16,6 +16,7 @@ mod release;
 mod remove;
 mod settings;
 mod upload;
+mod workers;
 
 use axum::{
     Router,
@@ -48,11 +49,10 @@ pub fn router() -> Router<Api> {
         .nest("/workers/scripts/{function}", script)
         .route("/workers/scripts", get(async |call: Call| describe::scripts(&call, None).await))
         .route("/workers/services/{function}", get(describe::service).delete(remove::delete))
-        .route("/workers/workers/{function}", get(describe::worker).delete(remove::delete))
-        .route("/workers/workers/{function}/versions/latest", patch(settings::patch_latest))
         .route("/workers/subdomain", get(describe::account_subdomain))
         .route("/workers/durable_objects/namespaces", get(describe::classes))
         .merge(dispatched::routes())
         .merge(lacking::routes())
+        .merge(workers::routes())
         .route("/workers/tails/by-consumer/{function}", get(async |_: Call| ok([(); 0])))
 }

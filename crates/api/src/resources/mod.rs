@@ -89,7 +89,9 @@ impl ResourceType {
         assert_eq!(detail.kind, self.kind);
         check_room(draft)?;
         self.check_free(draft, name)?;
-        let (id, detail) = (NamespaceId::random(&api.env), Detail::Resource(detail));
+        // `cf` refuses a database's id that has dashes, unless it is a UUID of version 4.
+        let id = uuid::Builder::from_random_bytes(api.env.random_bytes()).into_uuid();
+        let (id, detail) = (NamespaceId(id.into_bytes()), Detail::Resource(detail));
         let resource =
             Namespace { id, tenant: draft.tenant, name: name.to_owned(), created_ms: draft.now_ms, detail };
         draft.put_namespace(resource.clone());

@@ -30,7 +30,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A Wrangler project, which is deployed to the tenant `dev` and answers for any unclaimed host
+    /// A project, which is deployed to the tenant `dev` and answers for any unclaimed host
     project: Option<PathBuf>,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,

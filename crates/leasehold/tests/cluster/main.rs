@@ -5,6 +5,7 @@ mod bad_input;
 mod big_sale;
 mod bindings;
 mod calls;
+mod cf;
 mod code;
 mod conformance;
 mod data;
