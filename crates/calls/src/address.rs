@@ -3,7 +3,7 @@
 //!
 //! An address is `<stub> <lane> <after> <is last> <target>`. The first four are a [`Place`].
 //! `packed ` or `collect <ticket> ` may come before them: see [`CallKind`].
-//! `depth <number> ` may come before those, and `url <URL> ` before that. A call from a process that runs objects
+//! `depth <number> ` may come before those, `ticket <number> ` before that, and `url <URL> ` first. A call from a process that runs objects
 //! begins with its [`Origin`]: `from <milliseconds> <namespace> <id> `, with a `?` for each of the two that is unknown.
 //! One from a handler may begin with `ray <its request's ray> `.
 //!
@@ -34,6 +34,8 @@ pub struct Address {
     pub ray: Option<u64>,
     /// The URL of a `fetch`, where workerd will have sent a tidier one.
     pub url: Option<String>,
+    /// By which a handler may hand the WebSocket that it asks for to its client.
+    pub ticket: Option<u64>,
     /// How deep in a possible loop the caller is. Only an object knows better than its process.
     pub depth: u8,
     pub kind: CallKind,
@@ -85,6 +87,10 @@ impl FromStr for Address {
             Some((url, rest)) => (Some(url.to_owned()), rest),
             None => (None, text),
         };
+        let (ticket, text) = match text.strip_prefix("ticket ").and_then(|rest| rest.split_once(' ')) {
+            Some((ticket, rest)) => (ticket.parse().ok(), rest),
+            None => (None, text),
+        };
         let (depth, text) = match text.strip_prefix("depth ").and_then(|rest| rest.split_once(' ')) {
             Some((depth, rest)) => (depth.parse().map_err(|_| INVALID)?, rest),
             None => (0, text),
@@ -106,6 +112,7 @@ impl FromStr for Address {
             origin,
             ray,
             url,
+            ticket,
             depth,
             kind,
             place: place().ok_or(INVALID)?,

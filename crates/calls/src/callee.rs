@@ -85,10 +85,10 @@ async fn answer(
                 trunk.reserve(line.id, done);
             }
             trunk.accept(line.id, is_alone);
-            let failure = match upgrade {
-                Some(request) => Box::pin(socket::host(&node, started, &line, request, sent)).await,
-                None => started.relay(&line).await,
-            };
+            if let Some(request) = upgrade {
+                return socket::host(&node, started, line, request, sent);
+            }
+            let failure = started.relay(&line).await;
             line.fail(failure);
         }
         Err(Miss::NotHere { epoch }) => trunk.refuse(line.id, epoch),
@@ -107,7 +107,8 @@ pub struct StartedCall {
     /// Until it responds, the calls that its object makes are timed as part of it.
     running: Running,
     is_fetch: bool,
-    is_upgrade: bool,
+    /// The call, if it asks for a WebSocket.
+    pub upgrade: Option<Box<ObjectCall>>,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -187,7 +188,7 @@ async fn try_to_start(
         caller: call.caller.clone(),
         is_nested: call.nested,
         is_fetch,
-        is_upgrade: is_fetch && first.upgrade().is_some(),
+        upgrade: (is_fetch && first.upgrade().is_some()).then(|| Box::new(call.clone())),
     }))
 }
 
@@ -222,7 +223,7 @@ impl StartedCall {
             if progress == Progress::Answered {
                 let mut visit = visit.lock();
                 visit.idle();
-                if self.is_upgrade {
+                if self.upgrade.is_some() {
                     visit.linger();
                 }
             } else if is_lingering.load(Relaxed) {

@@ -30,6 +30,7 @@ use crate::{
     failure::Failure,
     outbox::Outbox,
     passing::StubTranslator,
+    socket::{Outlet, Tray},
     undelivered::Undelivered,
     wire::{self, workerd::is_of_stream},
 };
@@ -53,6 +54,10 @@ pub trait Carrier: Send + Sync {
     /// Whether a callee's process owes the answer to a call on a stub that it has given out on this line.
     fn owes_answer(&self, _line: LineId) -> bool {
         false
+    }
+    /// Where a socket's gathered messages go, unless the connection leads to a process.
+    fn outlet(self: Arc<Self>, _line: LineId) -> Option<Outlet> {
+        None
     }
     /// Present if the connection leads to a process.
     fn translator(&self) -> Option<&StubTranslator>;
@@ -135,6 +140,7 @@ impl Opening {
 pub struct Inbox {
     mail: Mutex<Mail>,
     changed: Notify,
+    pub tray: Tray,
 }
 
 struct Mail {
@@ -157,7 +163,11 @@ impl Inbox {
     pub fn new(backlog: &Backlog) -> Arc<Self> {
         let batch = Batch::empty(backlog.clone());
         let mail = Mail { batch, verdict: None, end: None, is_taken_back: false, tap: None, caller: None };
-        Arc::new(Self { mail: Mutex::new(mail), changed: Notify::new() })
+        Arc::new(Self { mail: Mutex::new(mail), changed: Notify::new(), tray: Tray::default() })
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        self.mail.lock().batch.backlog()
     }
 
     /// Adds frames without waking the line, so that those of one read travel together.
@@ -257,6 +267,8 @@ pub struct Line {
     origin: Option<Box<Origin>>,
     /// Set if all of that goes back into the same process, or nowhere.
     stays_inside: AtomicBool,
+    /// Set once another has its place.
+    is_taken: AtomicBool,
     failure: Failure,
 }
 
@@ -267,7 +279,22 @@ impl Line {
         inbox: Arc<Inbox>,
         gate: Option<Arc<dyn Gate>>,
     ) -> Self {
-        Self { id, carrier, inbox, gate, origin: None, stays_inside: false.into(), failure: Failure::LOST }
+        let (stays_inside, is_taken) = Default::default();
+        Self { id, carrier, inbox, gate, origin: None, stays_inside, is_taken, failure: Failure::LOST }
+    }
+
+    /// The same end of a socket's line, for another task. Dropping this one then ends nothing.
+    pub fn take(&self) -> Self {
+        self.is_taken.store(true, Relaxed);
+        Self::new(self.id, self.carrier.clone(), self.inbox.clone(), self.gate.clone())
+    }
+
+    pub fn outlet(&self) -> Option<Outlet> {
+        self.carrier.clone().outlet(self.id)
+    }
+
+    pub fn tray(&self) -> &Tray {
+        &self.inbox.tray
     }
 
     pub fn made_by(mut self, origin: Option<Origin>) -> Self {
@@ -490,6 +517,8 @@ impl Line {
 
 impl Drop for Line {
     fn drop(&mut self) {
-        self.carrier.close(self.id, &self.failure);
+        if !*self.is_taken.get_mut() {
+            self.carrier.close(self.id, &self.failure);
+        }
     }
 }

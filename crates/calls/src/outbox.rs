@@ -93,6 +93,10 @@ impl Outbox {
         self.queue.lock().bytes.is_empty()
     }
 
+    pub fn queued_bytes(&self) -> usize {
+        self.queue.lock().bytes.len()
+    }
+
     pub async fn room(&self) {
         let is_full = || self.queue.lock().bytes.len() >= FULL_BYTES;
         while is_full() {

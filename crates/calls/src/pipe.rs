@@ -13,6 +13,7 @@ use crate::{
     line::{Carrier, Inbox, Line, LineId, Progress},
     outbox::Outbox,
     passing::StubTranslator,
+    socket::Outlet,
 };
 
 /// Each line receives what is sent on the other. What the first receives must pass `gate`.
@@ -46,6 +47,10 @@ impl Carrier for Pipe {
         if !self.is_closed.swap(true, Relaxed) {
             self.other.end(failure.clone());
         }
+    }
+
+    fn outlet(self: Arc<Self>, _: LineId) -> Option<Outlet> {
+        Some(Outlet::Here(self.other.clone()))
     }
 
     fn translator(&self) -> Option<&StubTranslator> {

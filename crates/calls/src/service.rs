@@ -107,6 +107,7 @@ pub async fn call(
     booking.process().agent().until_admitted(requester.agent.as_deref()).await;
     let switch = node.switches.to(node, booking.process().id(), booking.process().version());
     let callee = switch.dial(recipient, cf.as_deref(), &mut switch.import(&first.frames).await?, None)?;
+    let upgrade = crate::wire::socket::upgrade(&first.frames);
     drop((turn, first));
     let mut awaited = Some(booking.await_answer());
     let note = |progress| {
@@ -116,7 +117,13 @@ pub async fn call(
         }
     };
     let began = std::time::Instant::now();
-    let failure = awaited::in_process(requester, booking.process().agent(), line.join(&callee, note)).await;
+    let relay = async {
+        if let Some(request) = upgrade {
+            Box::pin(crate::socket::hide_ticket(line, &callee, request)).await;
+        }
+        line.join(&callee, note).await
+    };
+    let failure = awaited::in_process(requester, booking.process().agent(), relay).await;
     Ok(failure.or_limit(booking.process(), began))
 }
 

@@ -16,7 +16,7 @@ use std::{
 use bytes::{Buf, BufMut, BytesMut};
 use foldhash::HashMap;
 use leasehold_model::{Epoch, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId};
-use leasehold_runtime::Agent;
+use leasehold_runtime::{Agent, Ticket};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -29,7 +29,7 @@ use crate::{
     line::{Carrier, Inbox, Line, LineId, Progress, Verdict},
     outbox::{Outbox, Urgency},
     passing::StubTranslator,
-    socket::Rejoining,
+    socket::{Outlet, Rejoining, Spread},
 };
 
 const BEAT: Duration = Duration::from_secs(1);
@@ -38,6 +38,8 @@ const SILENT_BEATS: u32 = 6;
 /// Beats without a line, after which the node that dialled hangs up.
 const IDLE_BEATS: u32 = 60;
 const READ_BYTES: usize = 64 << 10;
+/// A broadcast waits for no node. One that has this much yet to read loses its sockets instead.
+const MOST_QUEUED_BYTES: usize = 256 << 20;
 const LENGTH_BYTES: usize = 4;
 
 /// A call to an object, as its owner needs to know it.
@@ -59,6 +61,9 @@ pub struct ObjectCall {
     /// Present if it joins a WebSocket again. It travels as [`Record::Rejoin`].
     #[serde(skip)]
     pub rejoins: Option<Box<Rejoining>>,
+    /// Present if a handler may hand the WebSocket to its client. Only the caller's node knows.
+    #[serde(skip)]
+    pub ticket: Option<Box<Ticket>>,
 }
 
 impl ObjectCall {
@@ -80,7 +85,12 @@ impl ObjectCall {
             caller,
             is_alone: false,
             rejoins: None,
+            ticket: None,
         }
+    }
+
+    pub fn with_ticket(self, ticket: Option<Ticket>) -> Self {
+        Self { ticket: ticket.map(Box::new), ..self }
     }
 
     pub fn key(&self) -> ObjectKey {
@@ -107,6 +117,8 @@ enum Record<Call> {
     Due(LineId, u16),
     /// A hand-over has [reserved](Agent::reserve) the line's caller, or is done, which may be after the line's end. Sent from format 4.
     Reserve(LineId, bool),
+    /// Gathered messages for the sockets on some lines. Sent from format 5.
+    Spread(Spread),
 }
 
 pub struct Trunk {
@@ -165,6 +177,13 @@ impl Trunk {
 
     pub fn refuse(&self, line: LineId, epoch: Epoch) {
         self.write(&Record::NotHere(line, epoch), &[]);
+    }
+
+    pub fn spread(&self, spread: Spread, messages: &[u8]) {
+        if self.outbox.queued_bytes() > MOST_QUEUED_BYTES {
+            return spread.lines().for_each(|line| self.close(line, &Failure::BACKLOG));
+        }
+        self.write(&Record::Spread(spread), messages);
     }
 
     pub fn give_credit(&self, tenant: TenantId, credit: u16) {
@@ -320,6 +339,7 @@ impl Trunk {
                 }
             }
             Record::Reserve(line, false) => drop(self.lines.lock().reservations.remove(&line)),
+            Record::Spread(spread) => _ = spread.arrive(frames, spread.lines().map(inbox).collect()),
             Record::Frames(line) => push(line),
             Record::Close(line, failure) => drop(self.end(line, failure.unwrap_or(Failure::LOST))),
         }
@@ -346,6 +366,10 @@ impl Carrier for Trunk {
     fn tell_due(&self, line: LineId, due: Instant) {
         let ms = due.saturating_duration_since(Instant::now()).as_millis();
         self.write(&Record::Due(line, ms.try_into().unwrap_or(u16::MAX)), &[]);
+    }
+
+    fn outlet(self: Arc<Self>, line: LineId) -> Option<Outlet> {
+        Some(Outlet::There(self, line))
     }
 
     fn translator(&self) -> Option<&StubTranslator> {

@@ -48,7 +48,7 @@ mod timers;
 mod visit;
 
 pub use grant::Busy;
-pub use guests::{Delivery, Guest, Tally, Wire};
+pub use guests::{Company, Delivery, Guest, Tally, Wire};
 pub use objects::{Objects, Options, StartError};
 pub use pace::Connection;
 pub use visit::{Caller, Knock, Refusal, Turn, TurnedAway, Visit};

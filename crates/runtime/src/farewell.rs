@@ -1,12 +1,18 @@
 //! Closes the WebSockets of a node that is stopping, a few at a time, so that their clients don't come back as one crowd.
+//! Those of a tenant that is stopped close at once, since some have no process here that could be ended.
 
-use std::time::Duration;
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use leasehold_model::TenantId;
+use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use tokio_util::task::TaskTracker;
+use tokio_util::{
+    sync::CancellationToken,
+    task::{TaskTracker, task_tracker::TaskTrackerToken},
+};
 
 /// They make 5 s.
 const STEPS: usize = 100;
@@ -15,20 +21,47 @@ const STEP: Duration = Duration::from_millis(50);
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Farewell {
-    pub sockets: TaskTracker,
+    sockets: TaskTracker,
     turns: Semaphore,
+    tenants: Mutex<HashMap<TenantId, CancellationToken>>,
+}
+
+/// A client's leave to keep its socket open.
+pub struct Leave {
+    farewell: Arc<Farewell>,
+    is_stopped: CancellationToken,
+    _counted: TaskTrackerToken,
+}
+
+impl Leave {
+    /// Resolves if the node is stopping, when it is this socket's turn to close.
+    pub async fn turn(&self) {
+        _ = self.farewell.turns.acquire().await.map(|turn| turn.forget());
+    }
+
+    /// Resolves when its tenant's processes are stopped.
+    pub async fn stopped(&self) {
+        self.is_stopped.cancelled().await;
+    }
 }
 
 impl Default for Farewell {
     fn default() -> Self {
-        Self { sockets: TaskTracker::new(), turns: Semaphore::new(0) }
+        Self { sockets: TaskTracker::new(), turns: Semaphore::new(0), tenants: Mutex::default() }
     }
 }
 
 impl Farewell {
-    /// Resolves when one socket is to close.
-    pub async fn turn(&self) {
-        _ = self.turns.acquire().await.map(|turn| turn.forget());
+    pub fn leave(self: &Arc<Self>, tenant: TenantId) -> Leave {
+        let is_stopped = self.tenants.lock().entry(tenant).or_default().child_token();
+        Leave { farewell: self.clone(), is_stopped, _counted: self.sockets.token() }
+    }
+
+    pub fn stop_tenants(&self, is_barred: impl Fn(TenantId) -> bool) {
+        self.tenants
+            .lock()
+            .extract_if(|tenant, _| is_barred(*tenant))
+            .for_each(|(_, sockets)| sockets.cancel());
     }
 
     pub async fn close_all(&self) {

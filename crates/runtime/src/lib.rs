@@ -37,6 +37,7 @@ mod supervisor;
 mod surroundings;
 mod tail;
 mod versions;
+mod visitors;
 mod watchdog;
 
 pub use agent::{Agent, Awaiting, Calling};
@@ -46,6 +47,7 @@ pub use check::{Entrypoint, Exports};
 pub use debug_port::DebugPort;
 pub use error::RunError;
 pub use events::{Batch, Format, QueueMessage, QueueOutcome, Retry, ScheduledOutcome};
+pub use farewell::Leave;
 pub use gate::{Ahead, Closed, Gate, Gated, Origin, Unsaved};
 pub use gradual::{VERSION_HEADERS, choose_version};
 pub use leasehold_outbound::{
@@ -66,6 +68,7 @@ pub use sockets::Incoming;
 pub use surroundings::Surroundings;
 pub use tail::Tail;
 pub use versions::{Neighbours, VersionError, Versions};
+pub use visitors::{TICKET_HEADER, Ticket, Visitor};
 
 pub type Request = http::Request<axum::body::Body>;
 pub type Response = http::Response<axum::body::Body>;

@@ -130,6 +130,7 @@ pub(crate) struct Life {
     /// Has a clone for each connection that its bindings and outbound traffic have open.
     pub connections: Arc<()>,
     pub buffers: Buffers,
+    pub visitors: crate::visitors::Visitors,
     /// The most that is allowed for those. A process that has its node to itself has no other bound.
     budget_bytes: u64,
     pub objects: AtomicU32,
@@ -187,6 +188,7 @@ impl Life {
             debug_port: OnceLock::new(),
             exceptions: OnceLock::new(),
             verdicts: Arc::default(),
+            visitors: Default::default(),
             afterwork_socket: OnceLock::new(),
             exit: OnceLock::new(),
             exited,

@@ -44,8 +44,8 @@ pub enum Order {
     DemoteAlarm(ObjectKey),
     /// Fails unless Cloudflare would keep the object for its work, at its compatibility date.
     MayStay(Look),
-    /// Before a grant: its first instance is to have these WebSockets.
-    ExpectSockets(ObjectKey, Box<SocketList>),
+    /// Before a grant: its first instance is to have these WebSockets, and perhaps the first feed.
+    ExpectSockets { key: ObjectKey, list: Box<SocketList>, has_feed: bool },
     /// Breaks those of them that nobody has joined, which wakes the object.
     DismissSockets(ObjectKey),
     /// These have ended.
@@ -54,6 +54,9 @@ pub enum Order {
     KeepSockets(ObjectKey),
     /// Stops the object's code for good, and lets those sockets send what they have queued.
     Freeze(ObjectKey),
+    /// Fails with how many batches it has gathered, a space, and how many seats it has given out. From now on, it sends
+    /// nothing on a feed with this number or a lower one.
+    CountBatches(ObjectKey, u64),
 }
 
 impl Order {
@@ -73,8 +76,13 @@ impl Order {
             Self::StopAlarms(key, time) => return with_time("leaving", key, *time),
             Self::Look(look) => return look.encode("look"),
             Self::MayStay(look) => return look.encode("stay"),
-            Self::ExpectSockets(key, list) => return about_sockets("expect", key, json!(list)),
+            Self::ExpectSockets { key, list, has_feed } => {
+                let mut list = json!(list);
+                list["hasFeed"] = json!(has_feed);
+                return about_sockets("expect", key, list);
+            }
             Self::ForgetSockets(key, ids) => return about_sockets("forget", key, json!(ids)),
+            Self::CountBatches(key, feed) => return about_sockets("batches", key, json!(feed)),
             Self::DismissSockets(key) => ("dismiss", key, None),
             Self::Freeze(key) => ("freeze", key, None),
             Self::KeepSockets(key) => ("keep", key, None),

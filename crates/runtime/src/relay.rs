@@ -2,7 +2,6 @@
 
 use std::{
     pin::Pin,
-    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -18,16 +17,15 @@ use http_body::{Body as _, Frame, SizeHint};
 use hyper::{body::Incoming, upgrade::OnUpgrade};
 use leasehold_streams::{
     drained,
-    websocket::{self, splice},
+    websocket::{self, agree_on_compression, splice},
 };
 
 use crate::{
-    Booking, Download, Process, Request, Response, RunError,
+    Booking, Download, Leave, Process, Request, Response, RunError, TICKET_HEADER, Visitor,
     buffers::{Allowance, SMALL_BODY_BYTES},
     config::CF_HEADER,
     connections::Connection,
     error::UNFIT_HEADERS,
-    farewell::Farewell,
     output::Exceptions,
 };
 
@@ -52,22 +50,41 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     let visitor = request.extensions_mut().remove::<OnUpgrade>();
     let ray = request.headers().get(RAY).cloned();
     let upload = count_upload(&booking, &request);
+    let ray_number =
+        visitor.as_ref().and_then(|_| u64::from_str_radix(ray.as_ref()?.to_str().ok()?, 16).ok());
+    let waiting = ray_number.map(|ray| booking.process().life().visitors.wait(ray));
     let awaited = booking.await_answer();
     let sent = booking.process().send(request.map(drained)).await;
     awaited.answered();
     drop(upload);
+    let offer = waiting.and_then(|waiting| waiting.answered(&sent.as_ref().ok()?.0));
     let (mut response, connection) = match sent {
         Ok(sent) => sent,
         Err(error) => return unanswered(booking.process(), error, ray).await,
     };
     if response.status() == StatusCode::SWITCHING_PROTOCOLS {
         let visitor = visitor.ok_or(RunError::failed("this connection can't be upgraded"))?;
+        response.headers_mut().remove(TICKET_HEADER);
+        let mut headers = response.headers().clone();
+        let (deflates, leave) = (
+            agree_on_compression(&mut headers),
+            booking.farewell().leave(booking.process().version().tenant),
+        );
+        let handler = (hyper::upgrade::on(&mut response), booking);
+        let visitor = Visitor { upgrade: visitor, deflates, handler, leave };
+        let handed_over = match offer {
+            Some(offer) => offer.send(visitor),
+            None => Err(visitor),
+        };
+        let Err(Visitor { upgrade: visitor, handler: (handler, booking), leave, .. }) = handed_over else {
+            *response.headers_mut() = headers;
+            return Ok(response.map(|_| Body::empty()));
+        };
         let life = booking.process().life();
         let is_compressed = response.headers().contains_key(SEC_WEBSOCKET_EXTENSIONS);
-        let held =
-            (is_compressed.then(|| life.buffers.for_compression()), booking.farewell().sockets.token());
-        let host = SocketHost(booking.process().clone(), booking.farewell().clone());
-        let socket = splice(visitor, hyper::upgrade::on(&mut response), host);
+        let held = is_compressed.then(|| life.buffers.for_compression());
+        let host = SocketHost(booking.process().clone(), leave);
+        let socket = splice(visitor, handler, host);
         leasehold_tasks::spawn(async move {
             booking.hold_for_socket(socket).await;
             drop(held);
@@ -82,7 +99,7 @@ async fn relay(booking: Booking, mut request: Request) -> Result<Response, RunEr
     Ok(response.map(|body| Body::new(Booked { body, download, connection: Some(connection), booking })))
 }
 
-struct SocketHost(Process, Arc<Farewell>);
+struct SocketHost(Process, Leave);
 
 impl websocket::Host for SocketHost {
     fn arrived(&self) {

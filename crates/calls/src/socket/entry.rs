@@ -1,57 +1,59 @@
 //! The caller's node: carries a socket, and joins it to its object's next process or closes it.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{Stream, StreamExt, future::OptionFuture, stream};
+use futures::future::OptionFuture;
 use leasehold_model::Epoch;
+use leasehold_runtime::Visitor;
+use leasehold_streams::websocket::Message;
 use metrics::counter;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{sleep, timeout},
+};
 
-use super::{MOVED, NOT_KEPT, Rejoining, host, junction::Junction, peek_answer};
+use super::{
+    BEHIND, DELIVERY_PATIENCE, MOVED, NOT_KEPT, REJOIN_PATIENCE, Rejoining, SERVICE_RESTART, far::Far, host,
+    junction::Junction, peek_answer,
+};
 use crate::{
     CallsNode,
     backlog::Backlog,
     caller::{self, Callee},
     failure::{Failure, Severity},
-    line::{Batch, Line},
+    line::Line,
     pipe::pipe,
     trunk::ObjectCall,
     wire::{
         http::id::REQUEST,
-        socket::{self, Answer, Payload},
+        socket::{self, Answer},
     },
 };
 
-/// How long one end may take over a message once the other has left. One that never accepted its socket takes none.
-const DELIVERY_PATIENCE: Duration = Duration::from_secs(30);
-/// Twice the longest that an object may stall, since a crowd returns in turns.
-const REJOIN_PATIENCE: Duration = Duration::from_secs(30);
 /// An object that is overloaded is asked again, well before it gives its sockets up.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 /// For a client to answer a Close. Hanging up sooner could reset its connection before it has read that.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
 
-const SERVICE_RESTART: u16 = 1012;
-const RESET: Payload = Payload::close(SERVICE_RESTART, c"The Durable Object was reset.");
-const UNREACHABLE: Payload = Payload::close(SERVICE_RESTART, c"The Durable Object is unavailable for now.");
+const RESET: &str = "The Durable Object was reset.";
+const UNREACHABLE: &str = "The Durable Object is unavailable for now.";
 
 /// Relays an upgrade that `callee` has started, and the socket that comes of it.
-pub async fn keep(
-    node: &Arc<CallsNode>,
-    caller: &Line,
-    request: u32,
-    call: ObjectCall,
-    callee: Callee,
-) -> Failure {
-    let mut entry = Entry { node, caller, backlog: node.backlogs.of_namespace(call.key().namespace), call };
+pub fn keep(node: &Arc<CallsNode>, caller: Line, request: u32, call: ObjectCall, callee: Callee) {
+    let mut entry =
+        Entry { node: node.clone(), backlog: node.backlogs.of_namespace(call.key().namespace), call };
     entry.call.cf = None;
-    let (Ok(failure) | Err(failure)) = entry.run(request, entry.reach(callee, request, 0)).await;
-    failure
+    let owner = entry.reach(callee, request, 0);
+    leasehold_tasks::spawn(async move {
+        match Box::pin(entry.open(&caller, request, &owner)).await {
+            Ok((junction, offer)) => entry.run(junction, Far::new(caller, offer), owner).await,
+            Err(failure) => caller.fail(failure),
+        }
+    });
 }
 
-struct Entry<'a> {
-    node: &'a Arc<CallsNode>,
-    caller: &'a Line,
+struct Entry {
+    node: Arc<CallsNode>,
     call: ObjectCall,
     backlog: Backlog,
 }
@@ -59,16 +61,13 @@ struct Entry<'a> {
 /// A line to the object's node, with the shard's epoch if that is another.
 struct Owner(Line, Option<Epoch>);
 
-impl Entry<'_> {
+impl Entry {
     fn reach(&self, callee: Callee, request: u32, sent: u64) -> Owner {
         match callee {
             Callee::Remote(line, epoch) => Owner(line, Some(epoch)),
             Callee::Local(started) => {
-                let (node, (near, far)) = (self.node.clone(), pipe(&self.backlog, None));
-                leasehold_tasks::spawn(async move {
-                    let failure = host(&node, started, &far, request, sent).await;
-                    far.fail(failure);
-                });
+                let (near, far) = pipe(&self.backlog, None);
+                host(&self.node, started, far, request, sent);
                 Owner(near, None)
             }
         }
@@ -87,33 +86,36 @@ impl Entry<'_> {
         }
     }
 
-    async fn run(&self, request: u32, mut owner: Owner) -> Result<Failure, Failure> {
-        let answer = self.unless_lost(&owner, peek_answer(self.caller, &owner.0, request, true)).await?;
+    /// Any answer but a socket is relayed to its end.
+    async fn open(
+        &self,
+        caller: &Line,
+        request: u32,
+        owner: &Owner,
+    ) -> Result<(Box<Junction>, Option<oneshot::Receiver<Visitor>>), Failure> {
+        let answer = self.unless_lost(owner, peek_answer(caller, &owner.0, request, true)).await?;
         let Answer::Socket(id) = answer else {
-            return self
-                .unless_lost(&owner, Box::pin(async { Ok(self.caller.join(&owner.0, |_| ()).await) }))
-                .await;
+            return self.unless_lost(owner, async { Err(caller.join(&owner.0, |_| ()).await) }).await;
         };
-        let mut junction = Junction::new(
-            request,
-            &owner.0.receive_as_sent().await?.frames,
-            self.call.key().namespace,
-            self.backlog.clone(),
-        )?;
-        // What has been received may be waiting at the caller's gate, so that is never broken off.
-        let mut from_caller = pin!(stream::repeat(()).then(|()| self.caller.receive_as_sent()));
-        while let Err(failure) = self
-            .unless_lost(&owner, self.carry(&mut junction, &owner.0, id.is_some(), &mut from_caller))
-            .await
-        {
+        let offer = self.call.ticket.as_ref().and_then(|ticket| self.node.runtimes.offer_socket(**ticket));
+        let (first, namespace) = (owner.0.receive_as_sent().await?, self.call.key().namespace);
+        let mut junction = Junction::new(request, id, namespace, self.backlog.clone(), offer.is_some());
+        socket::offer(&first.frames, &mut junction.caller.out)?;
+        junction.join(request, &first.frames, owner.0.tray())?;
+        Ok((Box::new(junction), offer))
+    }
+
+    async fn run(&self, mut junction: Box<Junction>, mut far: Far, mut owner: Owner) {
+        let junction = &mut *junction;
+        while let Err(failure) = self.unless_lost(&owner, carry(junction, &owner.0, &mut far)).await {
+            let failure = junction.take_gathered(owner.0.tray()).err().unwrap_or(failure);
             drop(owner);
             let is_in_doubt = failure != MOVED && !junction.callee.has_taken_all();
             let may_be_listed = failure == MOVED || failure.severity == Severity::Retryable;
             let may_go_on = !junction.callee.has_closed && !junction.is_accepted;
-            let rejoined = match id.as_ref().filter(|_| may_be_listed && !is_in_doubt && may_go_on) {
-                Some(id) => {
-                    timeout(REJOIN_PATIENCE, Box::pin(self.rejoin(id, &mut junction, &mut from_caller))).await
-                }
+            let rejoined = match junction.id.clone().filter(|_| may_be_listed && !is_in_doubt && may_go_on) {
+                Some(id) => Box::pin(timeout(REJOIN_PATIENCE, self.rejoin(&id, junction, &mut far))).await,
+                None if failure == BEHIND => Ok(Err(BEHIND)),
                 None => Ok(Err(NOT_KEPT)),
             };
             let outcome = if matches!(rejoined, Ok(Ok(_))) { "kept" } else { "closed" };
@@ -121,99 +123,100 @@ impl Entry<'_> {
             match rejoined.unwrap_or(Err(Failure::UNAVAILABLE)) {
                 Ok(next) => owner = next,
                 Err(failure) => {
-                    junction.close(if failure.severity == Severity::Failed { RESET } else { UNREACHABLE });
-                    self.await_close(&mut junction, &mut from_caller).await;
-                    break;
+                    let reason = match failure.severity {
+                        _ if failure == BEHIND => &failure.message,
+                        Severity::Failed => RESET,
+                        _ => UNREACHABLE,
+                    };
+                    junction.callee.has_left = true;
+                    junction.send_close(Message::close(SERVICE_RESTART, reason.as_bytes()));
+                    Box::pin(await_close(junction, &mut far)).await;
+                    return Box::pin(far.finish(junction)).await;
                 }
             }
         }
-        self.caller.send(&mut junction.finish()?).await;
-        Ok(Failure::LOST)
+        drop(owner);
+        Box::pin(far.finish(junction)).await;
     }
 
-    /// Returns when one end has left and the other has its messages. Fails if the callee is lost.
-    ///
-    /// A socket that `can_move` is carried until its callee has left. That may be leaving its process, and can then hear of
-    /// the caller's end only in its next one, which nothing else may start.
-    async fn carry(
-        &self,
-        junction: &mut Junction,
-        callee: &Line,
-        can_move: bool,
-        from_caller: &mut impl Batches,
-    ) -> Result<(), Failure> {
-        loop {
-            if can_move && junction.caller.has_left {
-                junction.break_off();
-            }
-            callee.flush(&mut junction.callee.out).await;
-            self.caller.flush(&mut junction.caller.out).await;
-            let is_ending = junction.caller.has_left || junction.callee.has_left;
-            let has_ended = if can_move { junction.callee.has_left } else { is_ending };
-            if has_ended && junction.caller.has_taken_all() && junction.callee.has_taken_all() {
-                return Ok(());
-            }
-            let patience = OptionFuture::from(is_ending.then(|| sleep(DELIVERY_PATIENCE)));
-            tokio::select! {
-                biased;
-                batch = callee.receive_as_sent(), if !junction.callee.has_left => junction.hear_callee(&batch?.frames)?,
-                batch = from_caller.next(), if !junction.caller.has_left => hear_caller(junction, batch),
-                Some(()) = patience => return Ok(()),
-            }
-        }
-    }
-
-    async fn await_close(&self, junction: &mut Junction, from_caller: &mut impl Batches) {
-        while !(junction.caller.has_left || junction.caller.has_closed && junction.caller.has_taken_all()) {
-            self.caller.flush(&mut junction.caller.out).await;
-            let patience = if junction.caller.has_taken_all() { CLOSE_PATIENCE } else { DELIVERY_PATIENCE };
-            let Ok(batch) = timeout(patience, from_caller.next()).await else { break };
-            hear_caller(junction, batch);
-        }
-    }
-
-    async fn rejoin(
-        &self,
-        id: &str,
-        junction: &mut Junction,
-        from_caller: &mut impl Batches,
-    ) -> Result<Owner, Failure> {
-        let has_spoken = async {
-            while junction.callee.has_taken_all() && !junction.caller.has_left {
-                hear_caller(junction, from_caller.next().await);
+    async fn rejoin(&self, id: &str, junction: &mut Junction, far: &mut Far) -> Result<Owner, Failure> {
+        let (spoken, received) = (Notify::new(), junction.received);
+        let listen = async {
+            loop {
+                if !junction.callee.has_taken_all() || junction.caller.has_left {
+                    spoken.notify_one();
+                }
+                far.exchange(junction).await;
             }
         };
+        let owner = tokio::select! {
+            biased;
+            owner = self.find_again(id, received, spoken.notified()) => owner?,
+            never = listen => never,
+        };
+        junction.join(REQUEST, &owner.0.receive_as_sent().await?.frames, owner.0.tray())?;
+        Ok(owner)
+    }
+
+    async fn find_again(&self, id: &str, received: u64, has_spoken: impl Future) -> Result<Owner, Failure> {
         let _turn = self.node.returns.take_turn(self.call.key(), has_spoken).await;
+        Box::pin(self.call_again(id, received)).await
+    }
+
+    async fn call_again(&self, id: &str, received: u64) -> Result<Owner, Failure> {
         let mut call = self.call.clone();
-        call.rejoins = Some(Box::new(Rejoining { id: id.into(), received: junction.received }));
+        call.rejoins = Some(Box::new(Rejoining { id: id.into(), received }));
         let (line, sender) = pipe(&self.backlog, None);
         sender.send(&mut socket::rejoin(id)).await;
         let first = line.receive_opening().await?;
         let owner = loop {
-            match caller::start(self.node, &call, &line, &first).await {
+            match caller::start(&self.node, &call, &line, &first).await {
                 // It carries no message, and a process lets a socket be joined only once.
                 Err(failure)
                     if [Failure::OVERLOADED, Failure::LOST].contains(&failure) || failure.is_reset() =>
                 {
                     sleep(OVERLOAD_PAUSE).await;
                 }
-                callee => break self.reach(callee?, REQUEST, junction.received),
+                callee => break self.reach(callee?, REQUEST, received),
             }
         };
         match self.unless_lost(&owner, peek_answer(&line, &owner.0, REQUEST, false)).await? {
-            Answer::Socket(_) => junction.join(REQUEST, &owner.0.receive_as_sent().await?.frames)?,
-            Answer::Other => return Err(NOT_KEPT),
+            Answer::Socket(_) => Ok(owner),
+            Answer::Other => Err(NOT_KEPT),
         }
-        Ok(owner)
     }
 }
 
-fn hear_caller(junction: &mut Junction, batch: Option<Result<Batch, Failure>>) {
-    if !matches!(batch, Some(Ok(batch)) if junction.hear_caller(&batch.frames).is_ok()) {
-        junction.caller.has_left = true;
+/// Returns when one end has left and the other has its messages. Fails if the callee is lost.
+///
+/// A socket that can move is carried until its callee has left. That may be leaving its process, and can then hear of
+/// the caller's end only in its next one, which nothing else may start.
+async fn carry(junction: &mut Junction, callee: &Line, far: &mut Far) -> Result<(), Failure> {
+    let can_move = junction.id.is_some();
+    loop {
+        if can_move && junction.caller.has_left {
+            junction.break_off();
+        }
+        callee.flush(&mut junction.callee.out).await;
+        let is_ending = junction.caller.has_left || junction.callee.has_left;
+        let has_ended = if can_move { junction.callee.has_left } else { is_ending };
+        if has_ended && junction.caller.has_taken_all() && junction.callee.has_taken_all() {
+            return Ok(());
+        }
+        let patience = OptionFuture::from(is_ending.then(|| Box::pin(sleep(DELIVERY_PATIENCE))));
+        tokio::select! {
+            biased;
+            batch = callee.receive_as_sent(), if !junction.callee.has_left => junction.hear_callee(&batch?.frames, callee.tray())?,
+            () = far.exchange(junction) => {}
+            () = callee.tray().filled() => junction.take_gathered(callee.tray())?,
+            Some(()) = patience => return Ok(()),
+        }
     }
 }
 
-trait Batches: Stream<Item = Result<Batch, Failure>> + Unpin {}
-
-impl<T: Stream<Item = Result<Batch, Failure>> + Unpin> Batches for T {}
+async fn await_close(junction: &mut Junction, far: &mut Far) {
+    while !(junction.caller.has_left || junction.caller.has_closed && junction.caller.has_taken_all()) {
+        let patience = if junction.caller.has_taken_all() { CLOSE_PATIENCE } else { DELIVERY_PATIENCE };
+        let Ok(()) = timeout(patience, far.exchange(junction)).await else { break };
+    }
+}

@@ -7,14 +7,23 @@ use std::{
 };
 
 use bytes::BytesMut;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use leasehold_model::Format;
-use leasehold_objects::{Connection, Delivery, Guest, Tally, Wire};
+use leasehold_objects::{Company, Connection, Delivery, Guest, Tally, Wire};
+use leasehold_runtime::{Closed, Gate};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{MOVED, NOT_KEPT, peek_answer};
+use super::{
+    BEHIND, MOVED, NOT_KEPT,
+    audience::{Audience, Place},
+    batch::{self, Batch},
+    feed, peek_answer,
+};
 use crate::{
     CallsNode,
     callee::StartedCall,
@@ -23,18 +32,41 @@ use crate::{
     switch::Switch,
     wire::{
         self, Message,
-        socket::{Answer, Event, Payload},
+        socket::{self, Answer, Event, Payload, SEAT_HEADER},
     },
 };
 
 /// Relays the rest of an upgrade. The object has `sent` so many messages on this socket in earlier processes.
-pub async fn host(
+pub fn host(node: &Arc<CallsNode>, call: StartedCall, entry: Line, request: u32, sent: u64) {
+    let node = node.clone();
+    // A task of its own takes less memory than the one that started the call.
+    let seating = Box::new(call);
+    leasehold_tasks::spawn(async move {
+        let failure = match Box::pin(seat(&node, seating, &entry, request, sent)).await {
+            Ok(seated) => seated.relay(&entry).await,
+            Err(failure) => failure,
+        };
+        entry.fail(failure);
+    });
+}
+
+/// A hibernatable socket. The fields are dropped in this order.
+struct Seated {
+    guest: Guest,
+    object: Line,
+    counter: Arc<Counter>,
+    _going: DropGuard,
+    _closed: Arc<OnceLock<Arc<()>>>,
+}
+
+/// Any other kind of answer is relayed to its end.
+async fn seat(
     node: &Arc<CallsNode>,
-    call: StartedCall,
+    call: Box<StartedCall>,
     entry: &Line,
     request: u32,
     sent: u64,
-) -> Failure {
+) -> Result<Seated, Failure> {
     // An entry of 0.3 would pass the id on to the function.
     let can_move = node.member.format() >= Format::V0_4;
     let answer = tokio::select! {
@@ -42,15 +74,20 @@ pub async fn host(
         () = call.visit.cut() => Err(Failure::RESET),
         answer = peek_answer(entry, &call.object, request, !can_move) => answer,
     };
-    let closed = Arc::default();
+    let seat = match answer {
+        Ok(Answer::Socket(_)) => {
+            call.object.peek(|frames| Some(socket::take_header(frames, SEAT_HEADER))).await?
+        }
+        _ => None,
+    };
+    let closed = Arc::<OnceLock<_>>::default();
     entry.tap(Arc::new(CloseWatch {
         closed: Arc::downgrade(&closed),
         count: Box::new(call.visit.count_as_closed()),
     }));
-    let id = match answer {
-        Err(failure) => return failure,
-        Ok(Answer::Socket(Some(id))) if can_move => id,
-        Ok(answer) => {
+    let id = match answer? {
+        Answer::Socket(Some(id)) if can_move => id,
+        answer => {
             if let Answer::Socket(Some(id)) = answer {
                 call.visit.forget_socket(id);
             }
@@ -58,19 +95,31 @@ pub async fn host(
                 (call.visit.stopping(), call.visit.cut(), Box::pin(call.relay(entry)));
             tokio::select! {
                 biased;
-                failure = &mut relay => return failure,
+                failure = &mut relay => return Err(failure),
                 () = stopping => entry.hang_up(&Failure::RESET),
             }
             // Hanging up on the process any sooner could wake a facet.
             cut.await;
-            return Failure::RESET;
+            return Err(Failure::RESET);
         }
     };
     let gone = CancellationToken::new();
-    // It is dropped after `object`.
     let _going = gone.clone().drop_guard();
-    let StartedCall { visit, mut object, .. } = call;
+    let StartedCall { visit, mut object, upgrade, .. } = *call;
+    let company = visit.company();
+    let audience = company.shared::<Audience>();
+    let place = if feed::is_feed(&id) {
+        // It brings no messages, so a hand-over need not wait for any.
+        _ = closed.set(visit.count_as_closed()());
+        None
+    } else {
+        Some(Arc::new(seat.and_then(|seat| audience.take_seat(seat.parse().ok()?)).ok_or(NOT_KEPT)?))
+    };
     let counter = Arc::new(Counter {
+        id: id.clone(),
+        company,
+        audience,
+        place,
         switch: node.switches.to(node, visit.process().id(), visit.process().version()),
         request,
         is_stopping: Box::new(visit.watch_stopping()),
@@ -81,22 +130,42 @@ pub async fn host(
         state: Mutex::new((Tally { sent, unanswered: 1, ..Tally::default() }, None)),
     });
     object.tap(counter.clone());
-    let Some(guest) = node.objects.seat_guest(visit, id, counter.clone()) else { return Failure::RESET };
+    let guest = node.objects.seat_guest(visit, id, counter.clone()).ok_or(Failure::RESET)?;
     object.set_gate(guest.gate());
-    let part = async {
-        guest.parted().await;
-        object.hang_up(&NOT_KEPT);
-        pending().await
-    };
-    tokio::select! {
-        biased;
-        never = part => never,
-        () = counter.broken_off.notified() => NOT_KEPT,
-        failure = object.forward_to_caller(entry) => {
-            // Any other failure is the gate's, which may have kept back the word that a message was taken.
-            if [NOT_KEPT, Failure::LOST].contains(&failure) && guest.has_moved() { MOVED } else { failure }
+    if let Some((place, outlet)) = counter.place.as_ref().zip(entry.outlet()) {
+        place.open(outlet);
+        object.set_gate(Arc::new(SeatGate(guest.gate(), place.clone())));
+        if let Some(call) = upgrade.filter(|_| node.member.format() >= Format::V0_6) {
+            feed::open_if_due(node, &counter.company, *call);
         }
-        failure = counter.deliver(entry, &object, &guest) => failure,
+    }
+    Ok(Seated { guest, object, counter, _going, _closed: closed })
+}
+
+impl Seated {
+    async fn relay(&self, entry: &Line) -> Failure {
+        let Self { guest, object, counter, .. } = self;
+        let part = async {
+            tokio::select! {
+                () = guest.parted() => {}
+                Some(()) = OptionFuture::from(counter.place.as_ref().map(|place| place.was_cut())) => {}
+            }
+            object.hang_up(&NOT_KEPT);
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            never = part => never,
+            () = counter.broken_off.notified() => NOT_KEPT,
+            failure = object.forward_to_caller(entry) => {
+                if counter.place.as_ref().is_some_and(|place| place.is_behind()) {
+                    return BEHIND;
+                }
+                // Any other failure is the gate's, which may have kept back the word that a message was taken.
+                if [NOT_KEPT, Failure::LOST].contains(&failure) && guest.has_moved() { MOVED } else { failure }
+            }
+            failure = counter.deliver(entry, object, guest) => failure,
+        }
     }
 }
 
@@ -117,7 +186,23 @@ impl Tap for CloseWatch {
     }
 }
 
+/// Also holds a socket's own messages until the gathered ones before them have been spread.
+struct SeatGate(Arc<dyn Gate>, Arc<Place>);
+
+impl Gate for SeatGate {
+    fn pass(&self) -> BoxFuture<'static, Result<(), Closed>> {
+        let passed = self.0.pass();
+        let Some(spread) = self.1.earlier_batches() else { return passed };
+        async { passed.await.and(spread.await.then_some(()).ok_or(Closed)) }.boxed()
+    }
+}
+
 struct Counter {
+    id: String,
+    company: Company,
+    audience: Arc<Audience>,
+    /// A feed has none.
+    place: Option<Arc<Place>>,
     switch: Arc<Switch>,
     request: u32,
     is_stopping: Box<dyn Fn() -> bool + Send + Sync>,
@@ -188,6 +273,10 @@ impl Tap for Counter {
             Ok(Event::Sent(_, payload)) => {
                 tally.sent += 1;
                 tally.unanswered += 1;
+                match &self.place {
+                    Some(place) => place.note(payload.text().and_then(|text| batch::marker(text, &self.id))),
+                    None => self.audience.note_batch(Batch::number_of(payload.bytes()).unwrap_or(0)),
+                }
                 if payload.is_close() && !std::mem::replace(&mut tally.is_closing, true) {
                     tally.owes_close = true;
                     drop(state);
@@ -212,7 +301,8 @@ impl Tap for Counter {
 
 impl Wire for Counter {
     fn tally(&self) -> Tally {
-        self.state.lock().0
+        let (tally, gathered) = (self.state.lock().0, self.place.as_ref().and_then(|place| place.count()));
+        Tally { gathered: gathered.unwrap_or(0), is_closing: tally.is_closing || gathered.is_none(), ..tally }
     }
 
     fn break_off(&self) -> BoxFuture<'_, ()> {
@@ -221,6 +311,13 @@ impl Wire for Counter {
     }
 
     fn catch_up(&self) -> BoxFuture<'_, ()> {
-        self.switch.ping().boxed()
+        async {
+            self.switch.ping().await;
+            if self.audience.has_had_feed() {
+                let sent = self.company.count_batches(0).await;
+                OptionFuture::from(sent.map(|(batches, _)| self.audience.until_spread(batches))).await;
+            }
+        }
+        .boxed()
     }
 }

@@ -4,6 +4,7 @@
 //! one of the two. The `fetch` returns when the socket has ended.
 
 use bytes::BytesMut;
+use leasehold_streams::websocket::{self, Kind};
 
 use super::{
     Cap, Frames, Malformed, Message,
@@ -24,8 +25,11 @@ pub mod id {
 
 /// Has the id of a hibernatable socket. `glue/calls/hibernation.js` writes it in a response, and reads it in a request.
 const HEADER: &str = "leasehold-socket";
+/// Has its number in its object's audience, for the owner alone.
+pub const SEAT_HEADER: &str = "leasehold-seat";
 const LONGEST_ID: usize = 64;
 const SEND_TEXT: u16 = 0;
+const SEND_DATA: u16 = 1;
 const CLOSE: u16 = 2;
 
 /// The question of the `fetch` that these frames deliver, if it asks for a WebSocket and has not been given up.
@@ -59,7 +63,7 @@ pub fn answer(frames: &mut [u8], request: u32, to_hide: bool) -> Option<Answer> 
     while let Some(frame) = frames.pop().ok()? {
         match Message::parse(frame).ok()? {
             Message::Call(call) if call.method == START_WEB_SOCKET => {
-                return Some(Answer::Socket(read_id(frame, to_hide)));
+                return Some(Answer::Socket(read_header(frame, HEADER, to_hide)));
             }
             Message::Call(call) if call.method == START_RESPONSE => return Some(Answer::Other),
             Message::Return(answer) if answer.answer.value == request => return Some(Answer::Other),
@@ -69,11 +73,22 @@ pub fn answer(frames: &mut [u8], request: u32, to_hide: bool) -> Option<Answer> 
     None
 }
 
-fn read_id(start: &mut [u8], to_hide: bool) -> Option<String> {
+/// Takes a header out of the `startWebSocket` among these frames.
+pub fn take_header(frames: &mut [u8], name: &str) -> Option<String> {
+    let mut frames = Frames(frames);
+    loop {
+        let frame = frames.pop().ok()??;
+        if matches!(Message::parse(frame), Ok(Message::Call(call)) if call.method == START_WEB_SOCKET) {
+            return read_header(frame, name, true);
+        }
+    }
+}
+
+fn read_header(start: &mut [u8], wanted: &str, to_hide: bool) -> Option<String> {
     let params = params(start)?;
     let (at, id) = params.children(0)?.enumerate().find_map(|(at, header)| {
         let (name, value) = http::header(header?)?;
-        (name.eq_ignore_ascii_case(HEADER) && value.len() <= LONGEST_ID).then(|| (at, value.to_owned()))
+        (name.eq_ignore_ascii_case(wanted) && value.len() <= LONGEST_ID).then(|| (at, value.to_owned()))
     })?;
     if to_hide {
         for (at, word) in params.without_child(0, at)? {
@@ -127,8 +142,34 @@ impl<'a> Payload<'a> {
         self.method == CLOSE
     }
 
+    pub fn text(self) -> Option<&'a [u8]> {
+        (self.method == SEND_TEXT).then(|| self.bytes())
+    }
+
     pub fn is_text(self, text: &str) -> bool {
-        self.method == SEND_TEXT && self.bytes.strip_suffix(b"\0") == Some(text.as_bytes())
+        self.text() == Some(text.as_bytes())
+    }
+
+    /// Its own, without a text's zero.
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes.strip_suffix(b"\0").filter(|_| self.method != SEND_DATA).unwrap_or(self.bytes)
+    }
+
+    pub fn from_message(message: &'a websocket::Message) -> Self {
+        let (method, (code, bytes)) = match message.kind() {
+            Kind::Text => (SEND_TEXT, (0, message.payload_and_zero())),
+            Kind::Binary => (SEND_DATA, (0, message.payload())),
+            Kind::Close => (CLOSE, message.code_and_reason_and_zero()),
+        };
+        Self { method, code, bytes }
+    }
+
+    pub fn to_message(self) -> websocket::Message {
+        match self.method {
+            CLOSE => websocket::Message::close(self.code, self.bytes()),
+            SEND_TEXT => websocket::Message::new(Kind::Text, self.bytes()),
+            _ => websocket::Message::new(Kind::Binary, self.bytes()),
+        }
     }
 
     pub fn send(self, out: &mut BytesMut, question: u32, to: Pipelined) {

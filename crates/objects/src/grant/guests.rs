@@ -2,11 +2,17 @@
 
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 
+use leasehold_model::Format;
 use leasehold_runtime::Order;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Grant, Phase, Placement, Size, State, life::Stay};
-use crate::{doors::Stake, gate::probe, guests::GuestList, intake::Occasion};
+use crate::{
+    doors::Stake,
+    gate::probe,
+    guests::{GuestList, LEAST_FOR_A_FEED},
+    intake::Occasion,
+};
 
 /// How often an object with guests is looked at. Those that it expects are given up after a whole round in which none came.
 const ROUND: Duration = Duration::from_secs(4);
@@ -65,8 +71,11 @@ impl Stay<'_> {
             .unwrap_or_else(|error| Err(error.into()))
         {
             Ok(guests) => {
-                self.guests.expect(&guests, self.host().files_to_keep.clone());
-                self.host().orders.change_grant(Order::ExpectSockets(*self.key(), guests.list.into())).await;
+                let has_feed =
+                    guests.sent.len() >= LEAST_FOR_A_FEED && self.node.member.format() >= Format::V0_6;
+                self.guests.expect(&guests, has_feed, self.host().files_to_keep.clone());
+                let order = Order::ExpectSockets { key: *self.key(), list: guests.list.into(), has_feed };
+                self.host().orders.change_grant(order).await;
             }
             Err(error) => {
                 tracing::warn!(object = %self.key(), %error, "can't read the list of an object's WebSockets")

@@ -148,7 +148,7 @@ impl Drop for Guest {
         if state.joined.is_empty() && state.expected.is_empty() {
             state.process = None;
         }
-        if state.joined.is_empty() {
+        if state.joined.len() <= 1 {
             self.visit.guests().changed.notify_waiters();
         }
         drop((state, wire));

@@ -11,13 +11,15 @@
 //! Only a socket on that list can be joined again, and only by an entry that has all that was sent on it.
 //! journal/sockets-that-move.md has the reasons.
 
+mod company;
 mod crowd;
 mod guest;
 mod list;
 
 use std::{
+    any::Any,
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -27,6 +29,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 
 pub use self::{
+    company::{Company, LEAST_FOR_A_FEED},
     crowd::Crowd,
     guest::{Delivery, Guest},
     list::GuestList,
@@ -48,8 +51,9 @@ pub trait Wire: Send + Sync {
 
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
-    /// The object's messages, in all its processes.
+    /// The object's messages, in all its processes, but for those that this one has gathered.
     pub sent: u64,
+    pub gathered: u64,
     /// Messages that the process has been given, and has yet to take.
     pub untaken: usize,
     /// The object's messages that the other end has yet to take.
@@ -63,6 +67,10 @@ pub struct Tally {
 }
 
 impl Tally {
+    fn total(&self) -> u64 {
+        self.sent + self.gathered
+    }
+
     pub(crate) fn lags_behind(&self, sent: u64) -> bool {
         self.owes_close || self.unanswered as u64 > self.sent - sent
     }
@@ -72,10 +80,11 @@ impl Tally {
 #[derive(Default)]
 pub struct Guests {
     state: Mutex<State>,
-    /// The first has come, the last has gone, or the stay has reached another [`Stage`].
+    /// The first has come, one is left at most, or the stay has reached another [`Stage`].
     changed: Notify,
     /// Each socket that its client has closed holds it once more.
     closed: Arc<()>,
+    shared: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +104,8 @@ struct State {
     joined: BTreeMap<String, Arc<dyn Wire>>,
     /// Those from its last process that have yet to be joined, with how many messages each had been sent.
     expected: BTreeMap<String, u64>,
+    /// Whether the glue has made a feed that the node has yet to ask for.
+    has_early_feed: bool,
     /// Whether one has come back since [`Guests::take_absent`] was last called.
     are_returning: bool,
     /// Each that waits for the object to answer it holds this once more.
@@ -133,9 +144,9 @@ impl Guests {
         self.state.lock().stage >= stage
     }
 
-    pub fn expect(&self, GuestList { list, sent }: &GuestList, process: Arc<()>) {
+    pub fn expect(&self, GuestList { list, sent }: &GuestList, has_feed: bool, process: Arc<()>) {
         let mut state = self.state.lock();
-        state.process = Some(process);
+        (state.process, state.has_early_feed) = (Some(process), has_feed);
         state.expected = list.sockets.iter().map(|it| it.id.clone()).zip(sent.iter().copied()).collect();
     }
 
@@ -149,6 +160,7 @@ impl Guests {
         if state.joined.is_empty() {
             state.process = None;
         }
+        self.changed.notify_waiters();
         std::mem::take(&mut state.expected).into_keys().collect()
     }
 
@@ -225,8 +237,10 @@ impl Guests {
             let tally = state.joined.get(&socket.id).map(|wire| wire.tally()).filter(|it| !it.is_closing);
             let count = match socket.stopped.take() {
                 Some(Stopped::Expected) => state.expected.get(&socket.id).copied(),
-                Some(Stopped::Joined) => tally.map(|it| it.sent),
-                None => tally.filter(|it| state.stage == Stage::Serving && !it.is_dropped).map(|it| it.sent),
+                Some(Stopped::Joined) => tally.map(|it| it.total()),
+                None => {
+                    tally.filter(|it| state.stage == Stage::Serving && !it.is_dropped).map(|it| it.total())
+                }
             };
             sent.extend(count);
             count.is_some()

@@ -4,6 +4,7 @@
 // the response. Descriptions are kept up to date here, since reading them from workerd would wake the object.
 
 import { decode, encode } from "leasehold:values";
+import { Audience, Seat, countBatches, forgetInstance, gather, isOpen, noteIfEmpty, putBatchesFirst, sendBatch } from "leasehold:gathering";
 import { apply, construct, getPrototypeOf, sealed, uncurry } from "leasehold:primordials";
 import { intercept, watched } from "leasehold:watching";
 import { asFreeze, promise, timeToAnswer } from "leasehold:work";
@@ -11,6 +12,7 @@ import { asFreeze, promise, timeToAnswer } from "leasehold:work";
 /**
  * @typedef {object} Guest
  * @property {string} id
+ * @property {Seat} seat
  * @property {string[]} tags
  * @property {string | null} [attachment] Missing if it can't be carried.
  * @property {number} size
@@ -18,10 +20,14 @@ import { asFreeze, promise, timeToAnswer } from "leasehold:work";
  * @property {"joined" | "expected"} [stopped]
  */
 
-/** @typedef {{ settings: string, autoRequest?: string | null, sockets: { id: string, about: string, stopped?: string }[] }} SocketList */
+/** @typedef {{ settings: string, autoRequest?: string | null, hasFeed?: boolean, sockets: { id: string, about: string, stopped?: string }[] }} SocketList */
 
 export const SOCKET_HEADER = "leasehold-socket";
+const SEAT_HEADER = "leasehold-seat";
 const TAG = "__leasehold ";
+/** The start of a feed's id. Its number follows. */
+const FEED = "feed ";
+const FEEDS_TAG = `${TAG}feeds`;
 const MOST_TAGS = 10;
 /** Of all descriptions together, which lie in the function's heap. */
 const MOST_CHARACTERS = 16_000_000;
@@ -49,6 +55,11 @@ class Room {
   guests = sealed(/** @type {Map<string, Guest>} */ (new Map()));
   /** The far ends of those that have yet to be joined. They are missing until the first instance is made. */
   expected = sealed(/** @type {Map<string, WebSocket | undefined>} */ (new Map()));
+  audience = new Audience();
+  /** @type {WebSocket | undefined} The far end of a feed that was made before the node asked for it. */
+  earlyFeed;
+  /** Whether its first instance is to have one, since it may send before any socket is back. */
+  expectsFeed = false;
   isNew = false;
   /** Whether it outlasts its grant, until it has been listed. */
   isKept = false;
@@ -66,7 +77,11 @@ const runningHandlers = sealed(/** @type {WeakMap<WebSocket, number>} */ (new We
 /** The objects that are to stay frozen, each with whether it has been flushed. */
 const frozen = sealed(/** @type {Map<string, boolean>} */ (new Map()));
 let characters = 0;
-/** @type {Record<"accept" | "all" | "block", ReturnType<typeof uncurry>> & { tags: (socket: unknown) => string[] }} */
+/** Until an object of this process has had a feed, no send is looked at. */
+let hasFeeds = false;
+/** It spares each send a look at its socket's tags. */
+const seats = sealed(/** @type {WeakMap<WebSocket, Seat | null>} */ (new WeakMap()));
+/** @type {Record<"accept" | "all" | "block", ReturnType<typeof uncurry>> & { tags: (socket: unknown) => string[], tagged: (tag: string) => WebSocket[] }} */
 let native;
 
 /** @param {string} key */
@@ -84,6 +99,22 @@ function idOf(socket) {
     // It is not hibernatable.
     return undefined;
   }
+}
+
+/** @param {WebSocket} socket One of the running object's. */
+function seatOf(socket) {
+  let seat = seats.get(socket);
+  if (seat === undefined) seats.set(socket, (seat = guests.get(idOf(socket))?.seat ?? null));
+  return seat;
+}
+
+/** @param {WebSocket} socket */
+export const isFeed = (socket) => hasFeeds && !seatOf(socket) && idOf(socket)?.startsWith(FEED);
+
+/** @param {WebSocket} socket Its message is about to be handled. */
+export function noteSpeaker(socket) {
+  const seat = hasFeeds && seatOf(socket);
+  if (seat) seat.hasSpoken = true;
 }
 
 /**
@@ -114,7 +145,9 @@ function noteAttachment(socket) {
 function noteSettings(ctx) {
   const [key, auto] = [keys.get(ctx), ctx.getWebSocketAutoResponse()];
   const room = key === undefined ? undefined : rooms.get(key);
-  if (room) room.settings = [auto?.request, auto?.response, ctx.getHibernatableWebSocketEventTimeout()];
+  if (!room) return;
+  room.settings = [auto?.request, auto?.response, ctx.getHibernatableWebSocketEventTimeout()];
+  room.audience.hasAutoResponse = Boolean(auto);
 }
 
 /**
@@ -124,7 +157,7 @@ function noteSettings(ctx) {
  */
 function addGuest(room, id, tags) {
   /** @type {Guest} */
-  const guest = { id, tags, attachment: undefined, size: 0, answeredAt: null, stopped: undefined };
+  const guest = { id, seat: new Seat(room.audience, id), tags, attachment: undefined, size: 0, answeredAt: null, stopped: undefined };
   room.guests.set(id, guest);
   guests.set(id, guest);
   return guest;
@@ -139,8 +172,22 @@ function addGuest(room, id, tags) {
   },
 });
 intercept(WebSocket.prototype, "serializeAttachment", (method, socket, args) => (apply(method, socket, args), noteAttachment(socket)));
-intercept(WebSocket.prototype, "send", (method, socket, args) =>
-  isTooBig(args[0]) ? closeSocket(socket, MESSAGE_TOO_BIG, "The Durable Object sent too large a message.") : apply(method, socket, args));
+intercept(WebSocket.prototype, "send", (method, /** @type {any} */ socket, args) => {
+  if (hasFeeds) {
+    const [mayGather, seat] = [isOpen(socket), seatOf(socket)];
+    if (seat && mayGather && gather(seat, socket, args[0])) return undefined;
+    if (seat) putBatchesFirst(seat, socket);
+  }
+  if (isTooBig(args[0])) return closeSocket(socket, MESSAGE_TOO_BIG, "The Durable Object sent too large a message.");
+  apply(method, socket, args);
+  return noteIfEmpty(socket, args[0]);
+});
+intercept(WebSocket.prototype, "close", (method, /** @type {any} */ socket, args) => {
+  const seat = seats.get(socket);
+  // Another request's socket throws here, before anything has changed.
+  if (seat && (isOpen(socket) || seat.lastBatch > 0)) putBatchesFirst(seat, socket);
+  return apply(method, socket, args);
+});
 
 /** @param {any} message */
 function isTooBig(message) {
@@ -151,11 +198,24 @@ function isTooBig(message) {
 /** @param {DurableObjectState} anyContext */
 function install(anyContext) {
   const { acceptWebSocket, getWebSockets, blockConcurrencyWhile, getTags } = getPrototypeOf(anyContext);
-  native = { accept: uncurry(acceptWebSocket), all: uncurry(getWebSockets), block: uncurry(blockConcurrencyWhile), tags: getTags.bind(anyContext) };
+  native = { accept: uncurry(acceptWebSocket), all: uncurry(getWebSockets), block: uncurry(blockConcurrencyWhile), tags: getTags.bind(anyContext), tagged: getWebSockets.bind(anyContext) };
   intercept(anyContext, "acceptWebSocket", (method, /** @type {any} */ ctx, args) => {
     const [socket, tags = []] = args;
     const hasRoom = keys.has(ctx) && Array.isArray(tags) && tags.length < MOST_TAGS;
     return apply(method, ctx, hasRoom ? [socket, [TAG + newId(), ...tags]] : args);
+  });
+  intercept(anyContext, "getWebSockets", (method, ctx, args) => {
+    const all = apply(method, ctx, args);
+    for (const feed of hasFeeds ? native.all(ctx, FEEDS_TAG) : []) {
+      const at = all.lastIndexOf(feed);
+      if (at >= 0) all.splice(at, 1);
+    }
+    return all;
+  });
+  intercept(anyContext, "abort", (method, /** @type {any} */ ctx, args) => {
+    const room = rooms.get(keys.get(ctx) ?? "");
+    if (room) sendBatch(room.audience);
+    return apply(method, ctx, args);
   });
   intercept(anyContext, "getTags", (...call) => {
     const tags = apply(...call);
@@ -178,6 +238,9 @@ function install(anyContext) {
 export function seatGuests(ctx, key) {
   if (!native) install(ctx);
   const room = rooms.get(key);
+  if (room) forgetInstance(room.audience);
+  // The node has seen none of its batches, and their sockets have gone too.
+  if (room?.earlyFeed) [room.earlyFeed, room.audience.findFeed, room.audience.batches] = [undefined, undefined, 0];
   if (room?.isNew) {
     room.isNew = false;
     const [request, response, timeoutMs] = room.settings;
@@ -194,6 +257,8 @@ export function seatGuests(ctx, key) {
       native.accept(ctx, near, [TAG + id, ...tags]);
       room.expected.set(id, far);
     });
+    room.audience.hasAutoResponse = typeof request === "string";
+    if (room.expectsFeed) room.earlyFeed = makeFeed(ctx, room.audience, `${FEED}1`);
   } else if (room) {
     // They went with the last instance.
     forgetSockets(key, [...room.expected.keys()]);
@@ -210,13 +275,51 @@ export function seatGuests(ctx, key) {
 export function upgrade(ctx, request, handle) {
   const [key, id] = [keys.get(ctx), request.headers.get(SOCKET_HEADER)];
   if (key === undefined) return handle();
+  if (id?.startsWith(FEED)) return openFeed(ctx, roomOf(key), id);
   if (id !== null) {
     const webSocket = rooms.get(key)?.expected.get(id);
     rooms.get(key)?.expected.delete(id);
-    return new Response(null, webSocket ? { status: 101, webSocket, headers: { [SOCKET_HEADER]: id } } : { status: 410 });
+    const headers = { [SOCKET_HEADER]: id, [SEAT_HEADER]: `${guests.get(id)?.seat.number}` };
+    return new Response(null, webSocket ? { status: 101, webSocket, headers } : { status: 410 });
   }
   const answer = handle();
   return typeof answer?.then === "function" ? answer.then((/** @type {unknown} */ it) => introduce(ctx, key, it)) : introduce(ctx, key, answer);
+}
+
+/**
+ * Gives its far end.
+ * @param {DurableObjectState} ctx
+ * @param {Audience} audience
+ * @param {string} id
+ */
+function makeFeed(ctx, audience, id) {
+  const { 0: far, 1: near } = new Pair();
+  native.accept(ctx, near, [TAG + id, FEEDS_TAG]);
+  hasFeeds = true;
+  [audience.feed, audience.findFeed] = [near, () => native.tagged(TAG + id)[0]];
+  return far;
+}
+
+/**
+ * @param {DurableObjectState} ctx
+ * @param {Room} room
+ * @param {string} id
+ */
+function openFeed(ctx, room, id) {
+  if (!(Number(id.slice(FEED.length)) > room.audience.endedFeeds)) return new Response(null, { status: 410 });
+  const webSocket = room.earlyFeed ?? makeFeed(ctx, room.audience, id);
+  room.earlyFeed = undefined;
+  return new Response(null, { status: 101, webSocket, headers: { [SOCKET_HEADER]: id } });
+}
+
+/**
+ * @param {string} key
+ * @param {number} endedFeed
+ */
+export function countBatchesOf(key, endedFeed) {
+  const room = rooms.get(key);
+  if (room && endedFeed > 0) room.earlyFeed = undefined;
+  return room ? countBatches(room.audience, endedFeed) : null;
 }
 
 /**
@@ -229,7 +332,9 @@ function introduce(ctx, key, response) {
   const id = socket && idOf(socket);
   if (!id || guests.has(id)) return response;
   response.headers.set(SOCKET_HEADER, id);
-  addGuest(roomOf(key), id, native.tags(socket).slice(1));
+  const { seat } = addGuest(roomOf(key), id, native.tags(socket).slice(1));
+  seats.set(socket, seat);
+  response.headers.set(SEAT_HEADER, `${seat.number}`);
   noteAttachment(socket);
   noteSettings(ctx);
   return response;
@@ -241,7 +346,11 @@ function introduce(ctx, key, response) {
  * @param {unknown} result The handler's.
  */
 export function watchHandler(socket, result) {
-  const count = (/** @type {number} */ change) => runningHandlers.set(socket, (runningHandlers.get(socket) ?? 0) + change);
+  const count = (/** @type {number} */ change) => {
+    const [running, seat] = [(runningHandlers.get(socket) ?? 0) + change, seats.get(socket)];
+    runningHandlers.set(socket, running);
+    if (seat) seat.isBeingHandled = running > 0;
+  };
   return watched(result, () => {
     const end = promise();
     count(1);
@@ -296,6 +405,8 @@ async function flush(ctx, room) {
   const isSending = (/** @type {WebSocket & { bufferedAmount: number }} */ socket) => {
     const guest = guests.get(idOf(socket));
     if (!guest || runningHandlers.get(socket) || socket.readyState !== WebSocket.OPEN) return false;
+    // Its gathered messages wait in the node.
+    if (room.expected.has(guest.id) && guest.seat.lastBatch > 0) return false;
     if (socket.bufferedAmount > 0) return !room.expected.has(guest.id);
     guest.stopped = room.expected.has(guest.id) ? "expected" : "joined";
     guest.answeredAt = ctx.getWebSocketAutoResponseTimestamp(socket)?.getTime();
@@ -312,10 +423,10 @@ async function flush(ctx, room) {
  * @param {string} key
  * @param {SocketList} list
  */
-export function expectSockets(key, { settings, sockets }) {
+export function expectSockets(key, { settings, sockets, hasFeed = false }) {
   closeRoom(key);
   const room = roomOf(key);
-  [room.isNew, room.settings] = [true, parse(settings)];
+  [room.isNew, room.expectsFeed, room.settings] = [true, hasFeed, parse(settings)];
   for (const { id, about } of sockets) {
     const [tags, attachment, answeredAt] = parse(about);
     const guest = Object.assign(addGuest(room, id, tags), { answeredAt });
@@ -349,6 +460,7 @@ export const revokeSockets = (key) => void (rooms.get(key)?.isKept === false && 
 
 /** @param {string} key */
 function closeRoom(key) {
+  countBatchesOf(key, Infinity);
   forgetSockets(key, [...(rooms.get(key)?.guests.keys() ?? [])]);
   rooms.delete(key);
 }

@@ -5,6 +5,7 @@
 import workers from "cloudflare-internal:workers";
 import hooks from "node-internal:async_hooks";
 import { apply, defineProperty, getOwnPropertyDescriptor, getPrototypeOf, uncurry } from "leasehold:primordials";
+import { showTicket } from "leasehold:tickets";
 import { findRaysWith } from "leasehold:ways";
 
 /** @typedef {Request | string} Running A request, or the ray that was made for another event. */
@@ -197,8 +198,11 @@ function wrap(holder, handler) {
   if (typeof own !== "function") return;
   const value = new Wrapper(own, {
     // One handler may call another, as a router calls its own `fetch`.
-    apply: (native, receiver, args) =>
-      context.getStore() ? apply(native, receiver, args) : logged(handler, args[0], () => apply(native, receiver, args)),
+    apply(native, receiver, args) {
+      if (context.getStore()) return apply(native, receiver, args);
+      const result = logged(handler, args[0], () => apply(native, receiver, args));
+      return handler === "fetch" ? showTicket(args[0], result) : result;
+    },
   });
   defineProperty(holder, handler, { value });
 }

@@ -46,6 +46,11 @@ declare module "node-internal:async_hooks" {
   export default hooks;
 }
 
+declare module "node-internal:buffer" {
+  const buffers: { compare(one: Uint8Array, other: Uint8Array): number };
+  export default buffers;
+}
+
 declare module "node-internal:util" {
   const util: { isProxy(value: unknown): boolean };
   export default util;

@@ -126,6 +126,8 @@ export default {
     const { pathname, searchParams } = new URL(request.url);
     const box = env.BOXES.getByName(searchParams.has("inObject") ? "sender" : `${searchParams.get("name")}`);
     if (pathname === "/seen") return new Response(await box.seen());
+    // A handler stays in the way of a socket that it didn't get from the object itself.
+    if (pathname === "/passed") return ctx.exports.default.fetch(request.url.replace("/passed", "/socket"), request);
     if (pathname === "/manual") {
       const response = await box.fetch("http://box/gzip", { method: "PUT", body: request.body, encodeResponseBody: "manual" });
       return Response.json([...(await response.bytes()).subarray(0, 2)]);

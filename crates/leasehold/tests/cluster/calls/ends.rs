@@ -13,6 +13,9 @@ const SINKS: [&str; 5] = ["object", "request", "answered", "service", "loopback"
 const CHUNKED: &str = "transfer-encoding: chunked\r\n\r\n5\r\nfirst\r\n";
 const SIZED: &str = "content-length: 10\r\n\r\nfirst";
 
+/// To a socket that the node holds itself, and to one that goes through its handler's process.
+const WAYS: [&str; 2] = ["socket", "passed"];
+
 async fn boxes(nodes: usize) -> (Fleet, App) {
     let fleet = Fleet::start_with(1, vec![Launch::default(); nodes]).await;
     let inner = json!({ "type": "service", "name": "INNER", "service": "ends", "entrypoint": "Inner" });
@@ -196,8 +199,8 @@ async fn a_tcp_connection_that_is_reset_is_not_read_as_ended() {
 async fn an_object_gets_every_message_of_a_client_that_leaves_without_a_close_frame() {
     let (_fleet, app) = boxes(2).await;
     // The longer ones are more than a process sends ahead.
-    join_all((0..8).zip([126_u16, 20_000].into_iter().cycle()).map(async |(name, bytes)| {
-        let mut socket = app.websocket(&format!("/socket?name={name}")).await;
+    join_all((0..16).zip([126_u16, 20_000].into_iter().cycle()).map(async |(name, bytes)| {
+        let mut socket = app.websocket(&format!("/{}?name={name}", WAYS[name / 8])).await;
         let frame = [&b"\x81\xfe"[..], &bytes.to_be_bytes(), &[0; 4], &vec![b'x'; bytes.into()]].concat();
         socket.get_mut().write_all(&frame.repeat(20)).await.unwrap();
         drop(socket);
@@ -209,8 +212,8 @@ async fn an_object_gets_every_message_of_a_client_that_leaves_without_a_close_fr
 #[tokio::test]
 async fn a_clients_own_ping_is_not_taken_for_the_nodes() {
     let (_fleet, app) = boxes(1).await;
-    for name in (0..30).map(|name| name.to_string()) {
-        let mut socket = app.websocket(&format!("/socket?name={name}")).await;
+    for (name, way) in (0..60).map(|name| (name.to_string(), WAYS[name % 2])) {
+        let mut socket = app.websocket(&format!("/{way}?name={name}")).await;
         socket.get_mut().write_all(b"\x89\x93\0\0\0\x002027-01-09 16:13:23").await.unwrap();
         socket.get_mut().read_exact(&mut [0; 21]).await.unwrap();
         socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
@@ -222,9 +225,9 @@ async fn a_clients_own_ping_is_not_taken_for_the_nodes() {
 #[tokio::test]
 async fn a_busy_process_passes_on_the_last_messages_of_clients_that_leave_together() {
     let (_fleet, app) = boxes(1).await;
-    for round in 0..3 {
+    for (round, way) in WAYS.repeat(3).into_iter().enumerate() {
         let names = Vec::from_iter((0..400).map(|name| format!("{round}-{name}")));
-        let sockets = names.iter().map(async |name| app.websocket(&format!("/socket?name={name}")).await);
+        let sockets = names.iter().map(async |name| app.websocket(&format!("/{way}?name={name}")).await);
         for mut socket in join_all(sockets).await {
             socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
         }
@@ -240,17 +243,19 @@ async fn a_busy_process_passes_on_the_last_messages_of_clients_that_leave_togeth
 #[tokio::test(flavor = "multi_thread")]
 async fn a_process_that_is_never_idle_passes_on_the_last_messages_of_a_client_that_leaves() {
     let (fleet, app) = boxes(1).await;
-    let mut socket = app.websocket("/socket?name=a").await;
+    let sockets = join_all(WAYS.map(async |way| app.websocket(&format!("/{way}?name={way}")).await)).await;
     let runtimes = fleet.nodes[0].runtimes();
     let used = || runtimes.iter().map(|it| it.own_cpu_seconds()).sum::<f64>();
     let before = used();
     let leave = async {
         eventually("it computes", async || (used() > before + 0.5).then_some(())).await;
-        socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
-        drop(socket);
+        for mut socket in sockets {
+            socket.get_mut().write_all(&b"\x81\x81\0\0\0\0x".repeat(3)).await.unwrap();
+        }
     };
     tokio::join!(app.get("/compute"), leave).0.ok();
-    let seen = outcome(&app, "a").await;
+    assert_eq!(outcome(&app, "socket").await, "closed after 3");
+    let seen = outcome(&app, "passed").await;
     expected_failure("closed after 0", async { assert_eq!(seen, "closed after 3") }).await;
 }
 

@@ -1,5 +1,6 @@
 //! The call path where stock workerd can't be the oracle: moves, failures, scale and tenants.
 
+mod broadcasts;
 mod crowding;
 mod ends;
 mod errors;

@@ -215,7 +215,7 @@ async fn crowded() -> (Fleet, App, Vec<WebSocket>) {
     let fleet = Fleet::start_with(1, vec![Launch::inside(&["prlimit", "--nofile=1000"])]).await;
     let app = fleet.deploy(rooms("rooms")).await;
     let join = async |_| app.websocket("/hall/socket").await;
-    let sockets = stream::iter(0..200).map(join).buffered(8).collect().await;
+    let sockets = stream::iter(0..600).map(join).buffered(8).collect().await;
     assert!(annexes_of(&fleet).next().is_some(), "new connections are not lent");
     (fleet, app, sockets)
 }

@@ -151,7 +151,11 @@ async fn compressed_sockets_are_not_taken_for_their_functions_memory() {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
     let cluster = start_with_small_heaps().await;
-    let app = cluster.deploy(hub().set("compatibility_date", json!("2026-12-01"))).await;
+    // The glue can't see what such a handler returns, so its process stays in the sockets' way.
+    let code = include_str!("passing.js").replace("export default", "const handlers =")
+        + "export default { get fetch() { return handlers.fetch; } };";
+    let hub = Script::new("hub", &code).object("HUB", "Hub");
+    let app = cluster.deploy(hub.set("compatibility_date", json!("2026-12-01"))).await;
     let mut sockets = Vec::new();
     for _ in 0..2000 {
         let mut socket = open(&app, "/greeted", UPGRADE, "permessage-deflate").await;

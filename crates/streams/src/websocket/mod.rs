@@ -6,6 +6,10 @@
 //!
 //! A client whose node or process stops gets a Close frame that says so.
 
+mod client;
+mod message;
+mod reader;
+
 use std::{io, pin::pin, time::Duration};
 
 use hyper::upgrade::OnUpgrade;
@@ -16,10 +20,16 @@ use tokio::{
 };
 use tokio_util::{io::InspectReader, sync::CancellationToken};
 
+pub use self::{
+    client::{Client, agree_on_compression},
+    message::{Kind, Message},
+    reader::Dismissal,
+};
 use crate::pipe::{BUFFER_BYTES, carry};
 
 /// Opcodes. Those below the first are for messages.
 const CLOSE: u8 = 8;
+const PING_OPCODE: u8 = 9;
 const PONG: u8 = 10;
 /// With a mask of zeroes.
 const PING: &[u8] = b"\x89\x93\0\0\0\0the client has left";

@@ -1,0 +1,52 @@
+//! A socket's message while it waits in a node.
+
+use std::{ops::Deref, sync::Arc};
+
+use leasehold_streams::websocket::{Kind, Message};
+
+use crate::backlog::Backlog;
+
+/// What a message's place in one socket's queue is taken to cost.
+pub const PLACE_BYTES: usize = 64;
+
+/// It counts once toward its tenant's backlog, however many sockets it waits for.
+#[derive(Clone)]
+pub struct Parcel(Arc<Counted>);
+
+struct Counted(Message, Backlog);
+
+impl Parcel {
+    pub fn new(message: Message, backlog: &Backlog) -> Self {
+        backlog.add(message.payload().len());
+        Self(Arc::new(Counted(message, backlog.clone())))
+    }
+
+    /// A text or some bytes.
+    pub fn of(is_text: bool, payload: &[u8], backlog: &Backlog) -> Self {
+        Self::new(Message::new(if is_text { Kind::Text } else { Kind::Binary }, payload), backlog)
+    }
+
+    /// How far it puts a socket behind.
+    pub fn weight(&self) -> usize {
+        self.payload().len() + PLACE_BYTES
+    }
+
+    /// The same for all its clones.
+    pub fn identity(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
+    }
+}
+
+impl Deref for Parcel {
+    type Target = Message;
+
+    fn deref(&self) -> &Message {
+        &self.0.0
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.1.remove(self.0.payload().len());
+    }
+}
