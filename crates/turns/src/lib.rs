@@ -11,10 +11,12 @@
 //! time runs out. That party's newest then go first, since their callers are still there, and the rest are refused after
 //! [`SHORT_WAIT`]. journal/one-queue.md has the reasons.
 
+mod kind;
 mod rules;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+pub use kind::Kind;
 use parking_lot::Mutex;
 pub use rules::{MOST_WAITING, Name, SHORT_WAIT};
 use rules::{Rules, Stage};
