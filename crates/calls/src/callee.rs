@@ -30,6 +30,7 @@ use crate::{
     credit::{Debt, Debtor},
     failure::{Failure, Severity},
     line::{Line, Opening, Progress},
+    newcomers::Newcomer,
     socket,
     trunk::{ObjectCall, Trunk},
     wire::workerd::Recipient,
@@ -137,16 +138,22 @@ async fn try_to_start(
     let (key, is_fetch) = (call.key(), first.is_fetch());
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
     let knock = Knock { caller, agent: call.caller.as_deref() };
-    let mut visit =
-        node.objects.enter(call.shard, key, call.name.as_deref(), knock).await.map_err(|refusal| {
-            Miss::Failed(match refusal {
-                Refusal::NotHere => return Miss::NotHere { epoch: node.member.epoch(call.shard) },
-                Refusal::Overloaded => Failure::OVERLOADED,
-                Refusal::Gone => Failure::GONE,
-                Refusal::Corrupt(_) => Failure::failed(refusal.to_string()),
-                Refusal::Unavailable(_) => Failure::new(Severity::Retryable, refusal.to_string()),
-            })
-        })?;
+    let mut newcomer = Newcomer::default();
+    if caller == Caller::Outside && !node.objects.is_open(&key) {
+        leasehold_timing::enter(Phase::Pacing);
+        newcomer = node.newcomers.take_turn(key.namespace).await;
+        still_wanted(began, from, first)?;
+    }
+    let enter = pin!(node.objects.enter(call.shard, key, call.name.as_deref(), knock));
+    let mut visit = newcomer.opening(enter).await.map_err(|refusal| {
+        Miss::Failed(match refusal {
+            Refusal::NotHere => return Miss::NotHere { epoch: node.member.epoch(call.shard) },
+            Refusal::Overloaded => Failure::OVERLOADED,
+            Refusal::Gone => Failure::GONE,
+            Refusal::Corrupt(_) => Failure::failed(refusal.to_string()),
+            Refusal::Unavailable(_) => Failure::new(Severity::Retryable, refusal.to_string()),
+        })
+    })?;
     still_wanted(began, from, first)?;
     // A WebSocket never ends.
     if call.nested && first.upgrade().is_some() {
