@@ -29,6 +29,7 @@ use crate::{
     caller::still_wanted,
     credit::{Debt, Debtor},
     failure::{Failure, Severity},
+    kind,
     line::{Line, Opening, Progress},
     newcomers::Newcomer,
     socket,
@@ -136,6 +137,7 @@ async fn try_to_start(
     began: Instant,
 ) -> Result<Option<StartedCall>, Miss<Failure>> {
     let (key, is_fetch) = (call.key(), first.is_fetch());
+    let is_upgrade = is_fetch && first.upgrade().is_some();
     let caller = if call.nested { Caller::Object } else { Caller::Outside };
     let knock = Knock { caller, agent: call.caller.as_deref() };
     let mut newcomer = Newcomer::default();
@@ -156,7 +158,7 @@ async fn try_to_start(
     })?;
     still_wanted(began, from, first)?;
     // A WebSocket never ends.
-    if call.nested && first.upgrade().is_some() {
+    if call.nested && is_upgrade {
         visit.end_promise();
     }
     if call.rejoins.as_ref().is_some_and(|socket| !visit.expects(&socket.id, socket.received)) {
@@ -168,11 +170,15 @@ async fn try_to_start(
         leasehold_timing::enter(Phase::Gate);
         let frames = first.frames_for(Some(&*visit.gate())).await?;
         leasehold_timing::enter(Phase::Pacing);
-        let turn = match visit.take_turn(&*switch, || from.is_given_up(first)).await {
+        let kind = kind::of(frames);
+        let turn = match visit.take_turn(&*switch, kind, || from.is_given_up(first)).await {
             Ok(turn) => turn,
             Err(TurnedAway::Overloaded) => return Err(Failure::OVERLOADED),
             Err(TurnedAway::SentBack) => return Ok(None),
         };
+        if !is_upgrade && !visit.may_stay_open(kind) {
+            return Err(Failure::TOO_MANY_OPEN);
+        }
         switch.wait_for_session(recipient, frames).await;
         let mut frames = switch.import(frames).await?;
         leasehold_timing::enter(Phase::Object);
@@ -195,7 +201,7 @@ async fn try_to_start(
         caller: call.caller.clone(),
         is_nested: call.nested,
         is_fetch,
-        upgrade: (is_fetch && first.upgrade().is_some()).then(|| Box::new(call.clone())),
+        upgrade: is_upgrade.then(|| Box::new(call.clone())),
     }))
 }
 

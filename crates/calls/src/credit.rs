@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use leasehold_model::{ObjectId, TenantId};
-use leasehold_turns::{Queue, Turn};
+use leasehold_turns::{Kind, Queue, Turn};
 use parking_lot::Mutex;
 
 /// About a quarter of a second's work for one process.
@@ -25,9 +25,12 @@ const LONGEST_WAIT: Duration = Duration::from_secs(30);
 pub struct Credits(Mutex<HashMap<TenantId, Account>>);
 
 /// Calls from objects are a party of their own. They finish work that has begun, and a move may be waiting for them.
-type Account = (u16, Queue<bool, ObjectId>);
+type Account = (u16, Queue<bool, Lane>);
 
-pub struct Credit(Turn<bool, ObjectId>);
+/// A rare kind of call then doesn't wait for its own object's crowd.
+type Lane = (ObjectId, Kind);
+
+pub struct Credit(Turn<bool, Lane>);
 
 impl Credits {
     pub fn set(&self, tenant: TenantId, credit: u16) {
@@ -38,15 +41,15 @@ impl Credits {
     pub async fn take(
         &self,
         tenant: TenantId,
-        object: ObjectId,
+        lane: Lane,
         is_nested: bool,
         has_left: impl Fn() -> bool,
     ) -> Option<Credit> {
         let is_too_late = |waited| waited > LONGEST_WAIT || has_left();
-        self.of(tenant, None).enter((is_nested, object), usize::MAX, is_too_late).await.map(Credit)
+        self.of(tenant, None).enter((is_nested, lane), usize::MAX, is_too_late).await.map(Credit)
     }
 
-    fn of(&self, tenant: TenantId, told: Option<u16>) -> Queue<bool, ObjectId> {
+    fn of(&self, tenant: TenantId, told: Option<u16>) -> Queue<bool, Lane> {
         let mut tenants = self.0.lock();
         if tenants.len() == tenants.capacity() && !tenants.contains_key(&tenant) {
             tenants.retain(|_, (credit, queue)| *credit < MOST_CREDIT || !queue.is_idle());

@@ -32,6 +32,9 @@ impl Failure {
     pub const UNAVAILABLE: Self =
         Self::retryable("Cannot resolve Durable Object due to transient issue on remote node.");
     pub const OVERLOADED: Self = Self::overloaded("Durable Object is overloaded. Too many requests queued.");
+    pub const TOO_MANY_OPEN: Self = Self::overloaded(
+        "Durable Object is overloaded. Too many calls like this one are waiting for their answers.",
+    );
     pub const GONE: Self =
         Self::permanent("This Durable Object class has been deleted, or is not bound to this Worker.");
     pub const BACKLOG: Self = Self::overloaded("Too many calls or too much data are queued.");

@@ -44,6 +44,7 @@ use crate::{
     pace::Pace,
     suspects::Fault,
     target::Target,
+    waiting::Waiting,
 };
 
 /// How long the ring is left to the gates after the doorbell has been answered. They drain it
@@ -65,6 +66,7 @@ pub struct Host {
     pub calls: Arc<AtomicUsize>,
     /// That of calls from outside.
     pub pace: Arc<Pace>,
+    pub waiting: Arc<Waiting>,
     /// Each object that may still have a call or work here holds it once more.
     pub in_use: Arc<()>,
     pub hearing: Hearing,
@@ -103,6 +105,7 @@ impl Host {
             orders: Orders::default(),
             calls: Arc::default(),
             pace: Pace::new(Caller::Outside),
+            waiting: Arc::default(),
             in_use: Arc::default(),
             hearing: Hearing::default(),
             files_to_keep: Arc::default(),

@@ -18,6 +18,7 @@
 //! | `host` | A process is reaped and its ring drained before its objects run elsewhere |
 //! | `pace` | A busy process's queue stands in the node, so its objects' work and hand-overs wait behind no crowd |
 //! | `queue` | A busy object's calls take turns with its neighbours', and those that nobody waits for are dropped |
+//! | `waiting` | Calls that stay open keep no other kind of call out |
 //! | `room` | Objects stay within the memory budget |
 //! | `thinning` | A move holds calls only while the objects in use leave |
 //! | `doors` | No object leaves in a move while another's work may still call it |
@@ -46,6 +47,7 @@ mod target;
 mod thinning;
 mod timers;
 mod visit;
+mod waiting;
 
 pub use grant::Busy;
 pub use guests::{Company, Delivery, Guest, Tally, Wire};

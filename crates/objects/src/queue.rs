@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use leasehold_turns::{Queue, SHORT_WAIT, Turn};
+use leasehold_turns::{Kind, Queue, SHORT_WAIT};
 use tokio::time::Instant;
 
 use crate::{
@@ -14,16 +14,11 @@ use crate::{
 /// A burst of calls is served whole while their callers stay. This is in the process's CPU time, since
 /// one that only lacks a core is not overloaded by its calls.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
-/// For each kind of caller.
-const MOST_IN_FLIGHT: usize = 1024;
-
-/// A call's part of the number that its object may have in flight.
-pub type Flight = Turn<Caller, ()>;
 
 pub struct CallQueue {
     /// As many as an object with no crowd may have waiting. With fewer it would be served more slowly, and so keep its crowd.
-    /// Each kind of caller is owed half, so neither waits behind the other.
-    turns: Queue<Caller, ()>,
+    /// Each kind of caller is owed half, so neither waits behind the other, and the kinds of their calls take turns.
+    turns: Queue<Caller, Kind>,
     pub pace_of_objects: Arc<Pace>,
 }
 
@@ -37,23 +32,23 @@ impl CallQueue {
     /// Waits for a call's turn, and then for its `pass`. `None` if it must not start.
     pub async fn admit<Pass>(
         &self,
-        caller: Caller,
+        (caller, kind): (Caller, Kind),
         pass: impl Future<Output = Pass>,
         has_left: impl Fn() -> bool,
         cpu_time: impl Fn() -> Duration,
-    ) -> Option<(Flight, Pass)> {
+    ) -> Option<Pass> {
         let (arrived, cpu_before) = (Instant::now(), cpu_time());
         // Only outside callers show how patient callers are. Objects also leave in crowds when their process ends.
         let is_too_late = |waited| {
             caller == Caller::Outside && has_left()
                 || waited > LONGEST_WAIT && cpu_time().saturating_sub(cpu_before) > LONGEST_WAIT
         };
-        let mut turn = self.turns.enter((caller, ()), MOST_IN_FLIGHT, is_too_late).await?;
+        let mut turn = self.turns.enter((caller, kind), usize::MAX, is_too_late).await?;
         let pass = pass.await;
         let waited = arrived.elapsed();
         let starts = waited <= SHORT_WAIT || !(has_left() || is_too_late(waited));
         turn.step_aside();
-        starts.then_some((turn, pass))
+        starts.then_some(pass)
     }
 }
 
@@ -65,6 +60,10 @@ mod tests {
     use super::*;
     use crate::pace::tests::Model;
 
+    fn outside() -> (Caller, Kind) {
+        (Caller::Outside, Kind::of_method("read"))
+    }
+
     /// Calls of 10 ms arrive `gap` apart. Gives how many were started, and how many of those finished in time.
     async fn served(calls: u32, gap: Duration, patience: Duration) -> (usize, usize) {
         let (queue, pace, process) = (CallQueue::default(), Pace::new(Caller::Outside), Model::new());
@@ -73,7 +72,7 @@ mod tests {
             let deadline = Instant::now() + patience;
             let pass = async { pace.pass(process.unstarted()).await };
             let has_left = || Instant::now() > deadline;
-            let (_, pass) = queue.admit(Caller::Outside, pass, has_left, || process.cpu_time()).await?;
+            let pass = queue.admit(outside(), pass, has_left, || process.cpu_time()).await?;
             Some(process.send(pass, Duration::from_millis(10)) <= deadline)
         };
         let started = Vec::from_iter(join_all((0..calls).map(call)).await.into_iter().flatten());
@@ -94,7 +93,7 @@ mod tests {
             while Instant::now() < ends {
                 let pass = async { pace.pass(process.unstarted()).await };
                 let pass = match is_in_crowd {
-                    true => queue.admit(Caller::Outside, pass, || false, Duration::default).await.unwrap().1,
+                    true => queue.admit(outside(), pass, || false, Duration::default).await.unwrap(),
                     false => pass.await,
                 };
                 sleep_until(process.send(pass, Duration::from_millis(30))).await;
@@ -118,7 +117,7 @@ mod tests {
         let queue = CallQueue::default();
         let call = |number| {
             let pass = in_batches(number, SHORT_WAIT * 2);
-            queue.admit(Caller::Object, pass, move || number < 100, Duration::default)
+            queue.admit((Caller::Object, Kind::default()), pass, move || number < 100, Duration::default)
         };
         let started = Vec::from_iter(join_all((0..120).map(call)).await.iter().map(Option::is_some));
         assert_eq!(started, [&[true; FIRST_BATCH][..], &[false; 100 - FIRST_BATCH], &[true; 20]].concat());
@@ -130,7 +129,7 @@ mod tests {
         for have_left in [true, false] {
             let call = |number| {
                 let pass = in_batches(number, SHORT_WAIT * 2);
-                queue.admit(Caller::Outside, pass, move || have_left, Duration::default)
+                queue.admit(outside(), pass, move || have_left, Duration::default)
             };
             let started = join_all((0..40).map(call)).await;
             assert_eq!(started.iter().any(Option::is_none), have_left);
@@ -142,9 +141,8 @@ mod tests {
         for (cpu_share, is_started) in [(0.1, true), (1.0, false)] {
             let (queue, start) = (CallQueue::default(), Instant::now());
             let cpu_time = || start.elapsed().mul_f64(cpu_share);
-            let call = |number| {
-                queue.admit(Caller::Outside, in_batches(number, LONGEST_WAIT * 2), || false, cpu_time)
-            };
+            let call =
+                |number| queue.admit(outside(), in_batches(number, LONGEST_WAIT * 2), || false, cpu_time);
             assert_eq!(join_all((0..=FIRST_BATCH).map(call)).await[FIRST_BATCH].is_some(), is_started);
         }
     }
@@ -158,11 +156,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_call_from_an_object_waits_for_none_from_outside() {
         let (queue, start) = (CallQueue::default(), Instant::now());
-        let outside = |_| queue.admit(Caller::Outside, sleep(SHORT_WAIT), || false, Duration::default);
+        let from_outside = |_| queue.admit(outside(), sleep(SHORT_WAIT), || false, Duration::default);
         let from_object = async {
-            assert!(queue.admit(Caller::Object, async {}, || false, Duration::default).await.is_some());
+            assert!(
+                queue
+                    .admit((Caller::Object, Kind::default()), async {}, || false, Duration::default)
+                    .await
+                    .is_some()
+            );
             start.elapsed()
         };
-        assert_eq!(futures::join!(join_all((0..20).map(outside)), from_object).1, Duration::ZERO);
+        assert_eq!(futures::join!(join_all((0..20).map(from_outside)), from_object).1, Duration::ZERO);
     }
 }

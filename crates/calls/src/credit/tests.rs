@@ -32,7 +32,10 @@ impl Caller {
     /// How long it took to start, if it did in time.
     async fn call(self: Arc<Self>, tenant: TenantId, object: ObjectId) -> Option<Duration> {
         let (began, owner) = (Instant::now(), &self.owner);
-        let credit = self.credits.take(tenant, object, false, || began.elapsed() > PATIENCE).await?;
+        let credit = self
+            .credits
+            .take(tenant, (object, Kind::default()), false, || began.elapsed() > PATIENCE)
+            .await?;
         let start = async {
             sleep(self.one_way).await;
             let this = self.clone();

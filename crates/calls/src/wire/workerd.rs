@@ -78,14 +78,22 @@ pub fn first_text(call: &[u8]) -> Result<&str, Malformed> {
     params(call).and_then(|params| params.text(0)).ok_or(Malformed)
 }
 
-/// As much of the `fetch` that these frames deliver as decides which version or asset answers it: its URL,
-/// a few headers, and whether its method is `GET`, `HEAD` or another, which reads as `POST`.
+fn request(bytes: &[u8]) -> Option<Struct<'_>> {
+    params(call_of(bytes, HTTP_REQUEST).ok()?.1)?.child(0)
+}
+
+/// The method and URL of the `fetch` that these frames deliver. Any method but `GET` and `HEAD` reads as `POST`.
+pub fn request_line(bytes: &[u8]) -> Option<(&'static str, &str)> {
+    let request = request(bytes)?;
+    Some((["GET", "HEAD"].get(usize::from(request.u16(0))).unwrap_or(&"POST"), request.text(0)?))
+}
+
+/// As much of that `fetch` as decides which version or asset answers it: its [`request_line`] and a few headers.
 pub fn request_head(bytes: &[u8]) -> Option<http::Request<()>> {
-    let request = params(call_of(bytes, HTTP_REQUEST).ok()?.1)?.child(0)?;
-    let method = ["GET", "HEAD"].get(usize::from(request.u16(0))).unwrap_or(&"POST");
+    let (request, (method, url)) = (request(bytes)?, request_line(bytes)?);
     // A common header has a text where an uncommon one has a struct.
     let headers = request.children(1)?.filter_map(|header| header?.child(0));
-    let mut head = http::Request::builder().method(*method).uri(request.text(0)?);
+    let mut head = http::Request::builder().method(method).uri(url);
     for header in headers {
         let name = header.bytes(0).and_then(|name| name.strip_suffix(b"\0")).unwrap_or_default();
         let mut wanted = leasehold_runtime::VERSION_HEADERS.into_iter().chain(["sec-fetch-mode"]);

@@ -235,9 +235,9 @@ impl Grant {
         Knock { caller, agent }: Knock<'_>,
         version: impl Fn() -> Option<VersionId>,
     ) -> Result<Entry, Refusal> {
-        match &mut self.state.lock().callers {
-            MOST_WAITING.. => return Err(Refusal::Overloaded),
-            callers => *callers += 1,
+        match &mut *self.state.lock() {
+            state if state.callers - state.in_flight >= MOST_WAITING => return Err(Refusal::Overloaded),
+            state => state.callers += 1,
         }
         let mut ticket = Ticket(Some(self.clone()));
         let visit = loop {
