@@ -2,8 +2,9 @@
 //!
 //! A process starts its calls in order and drops none. So a long queue there holds up each step of its objects' pending
 //! work and of their hand-overs, and goes on being served after the callers have left. A process that has fallen behind is
-//! therefore given a batch of calls at a time, and the next once it has answered a ping that followed them. That shows only
-//! that they have *started*: calls that wait for the store, a timer or each other never keep another out.
+//! therefore given calls in batches, each followed by a ping. Its answer shows only that they have *started*: calls that wait
+//! for the store, a timer or each other never keep another out. While calls are cheap it has two batches at a time, so that it
+//! works on one while the node hears of the other.
 //!
 //! | Calls | Are paced together with |
 //! | --- | --- |
@@ -26,7 +27,7 @@ use crate::Caller;
 /// So many calls may be in a process unstarted while nothing is known of their cost.
 pub const FIRST_BATCH: usize = 8;
 const MOST_BATCH: usize = 256;
-/// About how long a batch should keep the process's other work waiting. It is in the process's CPU time, since on a
+/// About how long its batches should keep the process's other work waiting. It is in the process's CPU time, since on a
 /// full node a ping is slow whatever went before it.
 const BATCH_TIME: Duration = Duration::from_millis(30);
 /// After a batch that took twice that, the process gets up to this many pings in all to finish what the calls led to.
@@ -57,8 +58,17 @@ struct State {
     unspent: usize,
     /// The calls that needed no place, and have yet to be sent.
     unsent: usize,
+    /// The batches that have been sent, and have not been heard of.
+    unheard: usize,
+    /// Whether the last that was heard of took the process long. Its pings then tell what else it does, and need it to themselves.
+    was_slow: bool,
+    /// The objects that have a [`Crowd`] waiting.
+    crowds: usize,
     behind_at: Instant,
 }
+
+/// Counts an object among those that share each batch.
+pub struct Crowd(Arc<Pace>);
 
 /// Leave to send one call. If it is dropped instead, the next call has its place.
 pub struct Pass<'a> {
@@ -69,7 +79,7 @@ pub struct Pass<'a> {
 
 impl Pace {
     pub fn new(caller: Caller) -> Arc<Self> {
-        let state = State { batch: FIRST_BATCH, unspent: 1, unsent: 0, behind_at: Instant::now() };
+        let state = State { batch: FIRST_BATCH, unspent: 1, unsent: 0, unheard: 0, was_slow: false, crowds: 0, behind_at: Instant::now() };
         Arc::new(Self { caller, places: Semaphore::new(1), state: state.into() })
     }
 
@@ -102,22 +112,86 @@ impl Pace {
         }
     }
 
-    /// `ping` gives the CPU time that the process used meanwhile.
-    async fn begin_next_batch<F: Future<Output = Duration>>(&self, ping: impl Fn() -> F) {
+    pub fn add_crowd(self: &Arc<Self>) -> Crowd {
+        self.state.lock().crowds += 1;
+        Crowd(self.clone())
+    }
+
+    /// Follows a batch of this `size`. `ping` gives the CPU time that the process used meanwhile.
+    async fn hear_of_batch<F: Future<Output = Duration>>(&self, size: usize, ping: impl Fn() -> F) {
         let (least, most_pings) = match self.caller {
             Caller::Outside => (1, MOST_PINGS),
             Caller::Object => (FIRST_BATCH, 1),
         };
+        let is_slow = |ping: &Duration| *ping > BATCH_TIME * 2;
+        let is_alone = || matches!(*self.state.lock(), State { unheard: 1, unspent: 0, .. });
         let mut pings = vec![ping().await];
-        while pings.len() < most_pings && pings[pings.len() - 1] > BATCH_TIME * 2 {
+        while pings.len() < most_pings && pings.last().is_some_and(is_slow) && is_alone() {
             pings.push(ping().await);
         }
         let mut state = self.state.lock();
-        let batch = ((state.batch as f64 * growth(&pings)).round() as usize).clamp(least, MOST_BATCH);
-        (state.batch, state.unspent, state.behind_at) = (batch, batch, Instant::now());
-        self.places.add_permits(batch);
+        state.batch = ((size as f64 * growth(&pings)).round() as usize).clamp(least, knob("MOST", MOST_BATCH));
+        (state.unheard, state.was_slow) = (state.unheard - 1, is_slow(&pings[0]));
+        self.begin_batch_if_due(&mut state);
+    }
+
+    fn begin_batch_if_due(&self, state: &mut State) {
+        let at_a_time = if state.batch > FIRST_BATCH && !state.was_slow { knob("DEPTH", 2) } else { 1 };
+        if state.unspent == 0 && state.unheard < at_a_time {
+            (state.unspent, state.behind_at) = (state.batch, Instant::now());
+            self.places.add_permits(state.batch);
+        }
+        show(0, state.unspent == 0);
     }
 }
+
+impl Crowd {
+    /// How many of its calls should stand ready for the next batch.
+    pub fn share(&self) -> usize {
+        let state = self.0.state.lock();
+        (knob("READY", 1) * state.batch / state.crowds).max(FIRST_BATCH)
+    }
+}
+
+impl Drop for Crowd {
+    fn drop(&mut self) {
+        self.0.state.lock().crowds -= 1;
+    }
+}
+
+// EXPERIMENT
+pub fn knob(name: &'static str, usual: usize) -> usize {
+    static KNOBS: std::sync::LazyLock<std::collections::HashMap<String, usize>> = std::sync::LazyLock::new(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("SW_")?.to_owned(), v.parse().ok()?))).collect()
+    });
+    KNOBS.get(name).copied().unwrap_or(usual)
+}
+pub fn show(at: u64, is: bool) {
+    use std::os::unix::fs::FileExt;
+    static FILE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| {
+        std::fs::File::create(format!("{}.{}", std::env::var("SHOW").ok()?, std::process::id())).ok()
+    });
+    static LAST: [std::sync::atomic::AtomicBool; 4] = [const { std::sync::atomic::AtomicBool::new(false) }; 4];
+    if let Some(file) = &*FILE && LAST[at as usize].swap(is, std::sync::atomic::Ordering::Relaxed) != is {
+        _ = file.write_at(&[u8::from(is)], at);
+    }
+}
+pub struct Shown(u64);
+static COUNTS: Mutex<[usize; 4]> = Mutex::new([0; 4]);
+pub fn shown(at: u64) -> Shown {
+    let mut counts = COUNTS.lock();
+    counts[at as usize] += 1;
+    show(at, true);
+    Shown(at)
+}
+impl Drop for Shown {
+    fn drop(&mut self) {
+        let mut counts = COUNTS.lock();
+        counts[self.0 as usize] -= 1;
+        show(self.0, counts[self.0 as usize] > 0);
+    }
+}
+// END
 
 /// The next batch against the last, from the CPU time of the pings that followed that.
 ///
@@ -132,7 +206,7 @@ fn growth(pings: &[Duration]) -> f64 {
 }
 
 impl Pass<'_> {
-    /// Says that the call has been sent. If it was its batch's last, `make_ping` gives what [`Pace::begin_next_batch`] needs.
+    /// Says that the call has been sent. If it was its batch's last, `make_ping` gives what [`Pace::hear_of_batch`] needs.
     pub fn sent<P, F>(mut self, make_ping: impl FnOnce() -> P)
     where
         P: Fn() -> F + Send + Sync + 'static,
@@ -144,8 +218,10 @@ impl Pass<'_> {
         state.unspent -= 1;
         if state.unspent == 0 {
             metrics::counter!("leasehold_object_call_batches_total").increment(1);
-            let (pace, ping) = (self.pace.clone(), make_ping());
-            tokio::spawn(async move { pace.begin_next_batch(ping).await });
+            let (pace, size, ping) = (self.pace.clone(), state.batch, make_ping());
+            tokio::spawn(async move { pace.hear_of_batch(size, ping).await });
+            state.unheard += 1;
+            self.pace.begin_batch_if_due(&mut state);
         }
     }
 }

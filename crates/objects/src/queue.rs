@@ -1,52 +1,79 @@
 //! The queue of one object that has a crowd. It sheds what the object can't serve, and sends its callers to the process's
-//! [`Pace`] a few at a time, so that they take turns there with those of other objects.
+//! [`Pace`] a batch at a time, so that they take turns there with those of other objects. Kinds of call take turns here,
+//! so a rare one passes a common one's crowd.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::{Arc, Weak}, time::Duration};
 
 use leasehold_turns::{Kind, Queue, SHORT_WAIT};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
     Caller,
-    pace::{FIRST_BATCH, Pace},
+    pace::{Crowd, FIRST_BATCH, Pace},
 };
 
 /// A burst of calls is served whole while their callers stay. This is in the process's CPU time, since
 /// one that only lacks a core is not overloaded by its calls.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
+/// Each kind of caller has a line of its own, so neither waits behind the other.
 pub struct CallQueue {
-    /// As many as an object with no crowd may have waiting. With fewer it would be served more slowly, and so keep its crowd.
-    /// Each kind of caller is owed half, so neither waits behind the other, and the kinds of their calls take turns.
-    turns: Queue<Caller, Kind>,
-    pub pace_of_objects: Arc<Pace>,
+    from_outside: Line,
+    from_objects: Line,
 }
 
-impl Default for CallQueue {
-    fn default() -> Self {
-        Self { turns: Queue::new(FIRST_BATCH), pace_of_objects: Pace::new(Caller::Object) }
+struct Line {
+    pace: Arc<Pace>,
+    /// A turn is leave to wait at the pace. A call gets to use one only when its task next runs, which on a busy node takes
+    /// milliseconds. So there are enough to fill a batch in one go.
+    turns: Queue<(), Kind>,
+    /// Each call that is waiting holds it.
+    crowd: Mutex<Weak<Crowd>>,
+}
+
+impl Line {
+    fn new(pace: Arc<Pace>) -> Self {
+        Self { pace, turns: Queue::new(FIRST_BATCH), crowd: Mutex::default() }
+    }
+
+    fn join(&self) -> Arc<Crowd> {
+        let mut known = self.crowd.lock();
+        known.upgrade().unwrap_or_else(|| {
+            let crowd = Arc::new(self.pace.add_crowd());
+            *known = Arc::downgrade(&crowd);
+            crowd
+        })
     }
 }
 
 impl CallQueue {
-    /// Waits for a call's turn, and then for its `pass`. `None` if it must not start.
-    pub async fn admit<Pass>(
-        &self,
+    pub fn new(pace_of_process: &Arc<Pace>) -> Self {
+        Self { from_outside: Line::new(pace_of_process.clone()), from_objects: Line::new(Pace::new(Caller::Object)) }
+    }
+
+    /// Waits for a call's turn, and then for its `pass` from the pace that it is given. `None` if it must not start.
+    pub async fn admit<'a, F: Future>(
+        &'a self,
         (caller, kind): (Caller, Kind),
-        pass: impl Future<Output = Pass>,
+        pass: impl FnOnce(&'a Arc<Pace>) -> F,
         has_left: impl Fn() -> bool,
         cpu_time: impl Fn() -> Duration,
-    ) -> Option<Pass> {
+    ) -> Option<F::Output> {
         let (arrived, cpu_before) = (Instant::now(), cpu_time());
         // Only outside callers show how patient callers are. Objects also leave in crowds when their process ends.
         let is_too_late = |waited| {
             caller == Caller::Outside && has_left()
                 || waited > LONGEST_WAIT && cpu_time().saturating_sub(cpu_before) > LONGEST_WAIT
         };
-        let mut turn = self.turns.enter((caller, kind), usize::MAX, is_too_late).await?;
-        let pass = pass.await;
+        let line = if caller == Caller::Outside { &self.from_outside } else { &self.from_objects };
+        let crowd = line.join();
+        let _shown = (caller == Caller::Outside).then(|| crate::pace::shown(1)); // EXPERIMENT
+        let mut turn = line.turns.enter(((), kind), usize::MAX, is_too_late).await?;
+        let pass = pass(&line.pace).await;
         let waited = arrived.elapsed();
         let starts = waited <= SHORT_WAIT || !(has_left() || is_too_late(waited));
+        line.turns.set_turns(crowd.share());
         turn.step_aside();
         starts.then_some(pass)
     }
@@ -66,13 +93,14 @@ mod tests {
 
     /// Calls of 10 ms arrive `gap` apart. Gives how many were started, and how many of those finished in time.
     async fn served(calls: u32, gap: Duration, patience: Duration) -> (usize, usize) {
-        let (queue, pace, process) = (CallQueue::default(), Pace::new(Caller::Outside), Model::new());
+        let (pace, process) = (Pace::new(Caller::Outside), Model::new());
+        let queue = CallQueue::new(&pace);
         let call = async |number| {
             sleep(gap * number).await;
             let deadline = Instant::now() + patience;
             let pass = async { pace.pass(process.unstarted()).await };
             let has_left = || Instant::now() > deadline;
-            let pass = queue.admit(outside(), pass, has_left, || process.cpu_time()).await?;
+            let pass = queue.admit(outside(), |_| pass, has_left, || process.cpu_time()).await?;
             Some(process.send(pass, Duration::from_millis(10)) <= deadline)
         };
         let started = Vec::from_iter(join_all((0..calls).map(call)).await.into_iter().flatten());
@@ -86,14 +114,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_crowd_is_served_no_more_slowly_than_an_object_just_short_of_one() {
-        let (queue, pace, process) = (CallQueue::default(), Pace::new(Caller::Outside), Model::new());
+        let (pace, process) = (Pace::new(Caller::Outside), Model::new());
+        let queue = CallQueue::new(&pace);
         let ends = Instant::now() + Duration::from_secs(60);
         let client = async |is_in_crowd| {
             let mut calls = 0;
             while Instant::now() < ends {
                 let pass = async { pace.pass(process.unstarted()).await };
                 let pass = match is_in_crowd {
-                    true => queue.admit(outside(), pass, || false, Duration::default).await.unwrap(),
+                    true => queue.admit(outside(), |_| pass, || false, Duration::default).await.unwrap(),
                     false => pass.await,
                 };
                 sleep_until(process.send(pass, Duration::from_millis(30))).await;
@@ -114,10 +143,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn objects_that_are_reset_do_not_cut_the_wait_of_those_behind_them() {
-        let queue = CallQueue::default();
+        let queue = CallQueue::new(&Pace::new(Caller::Outside));
         let call = |number| {
             let pass = in_batches(number, SHORT_WAIT * 2);
-            queue.admit((Caller::Object, Kind::default()), pass, move || number < 100, Duration::default)
+            queue.admit((Caller::Object, Kind::default()), |_| pass, move || number < 100, Duration::default)
         };
         let started = Vec::from_iter(join_all((0..120).map(call)).await.iter().map(Option::is_some));
         assert_eq!(started, [&[true; FIRST_BATCH][..], &[false; 100 - FIRST_BATCH], &[true; 20]].concat());
@@ -125,11 +154,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_patient_crowd_is_served_whole_just_after_one_that_left() {
-        let queue = CallQueue::default();
+        let queue = CallQueue::new(&Pace::new(Caller::Outside));
         for have_left in [true, false] {
             let call = |number| {
                 let pass = in_batches(number, SHORT_WAIT * 2);
-                queue.admit(outside(), pass, move || have_left, Duration::default)
+                queue.admit(outside(), |_| pass, move || have_left, Duration::default)
             };
             let started = join_all((0..40).map(call)).await;
             assert_eq!(started.iter().any(Option::is_none), have_left);
@@ -139,10 +168,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_long_wait_is_refused_only_if_the_process_spent_it_working() {
         for (cpu_share, is_started) in [(0.1, true), (1.0, false)] {
-            let (queue, start) = (CallQueue::default(), Instant::now());
+            let (queue, start) = (CallQueue::new(&Pace::new(Caller::Outside)), Instant::now());
             let cpu_time = || start.elapsed().mul_f64(cpu_share);
             let call =
-                |number| queue.admit(outside(), in_batches(number, LONGEST_WAIT * 2), || false, cpu_time);
+                |number| queue.admit(outside(), move |_| in_batches(number, LONGEST_WAIT * 2), || false, cpu_time);
             assert_eq!(join_all((0..=FIRST_BATCH).map(call)).await[FIRST_BATCH].is_some(), is_started);
         }
     }
@@ -155,12 +184,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_call_from_an_object_waits_for_none_from_outside() {
-        let (queue, start) = (CallQueue::default(), Instant::now());
-        let from_outside = |_| queue.admit(outside(), sleep(SHORT_WAIT), || false, Duration::default);
+        let (queue, start) = (CallQueue::new(&Pace::new(Caller::Outside)), Instant::now());
+        let from_outside = |_| queue.admit(outside(), |_| sleep(SHORT_WAIT), || false, Duration::default);
         let from_object = async {
             assert!(
                 queue
-                    .admit((Caller::Object, Kind::default()), async {}, || false, Duration::default)
+                    .admit((Caller::Object, Kind::default()), |_| async {}, || false, Duration::default)
                     .await
                     .is_some()
             );
