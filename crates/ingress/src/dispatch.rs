@@ -61,8 +61,10 @@ impl Ingress {
         &Target { ref tenant, function, version, depth }: &Target,
         request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
-        let lane = Lane::of(function, request.uri().path());
+        let url = request.uri().clone();
+        let lane = Lane::of(function, request.method(), url.path());
         leasehold_timing::enter(Phase::Door);
+        self.admission.before_calling(lane, &url).await?;
         let _expected = wait_for_arrears(&self.runtimes, version, &request).await?;
         let run = pin!(async {
             leasehold_timing::enter(Phase::Starting);
@@ -87,6 +89,7 @@ impl Ingress {
                         }
                         Err(error) => Err(error),
                     };
+                    ray.inspect(|ray| self.admission.handled(lane, &url, (*ray).into()));
                     match (&answer, ray) {
                         (Ok(response), Some(ray)) if response.status().as_u16() >= 500 => {
                             self.logbook.note_failure(tenant.id, ray);

@@ -12,6 +12,7 @@
 //! [`SHORT_WAIT`]. journal/one-queue.md has the reasons.
 
 mod kind;
+pub mod refused;
 mod rules;
 
 use std::{pin::pin, sync::Arc, time::Duration};

@@ -4,6 +4,7 @@
 //! waiting on a slow upstream, or on objects that are failing over. So there are few turns only while work is waiting for
 //! the node's cores. The node is one process among its runtimes, and with more inside them it could not read requests fast enough to refuse them.
 
+mod swamped;
 mod throttle;
 
 use std::{
@@ -16,16 +17,17 @@ use std::{
 };
 
 use axum::response::Response;
+use http::{Method, Uri};
 use leasehold_model::{Delay, FunctionId, TenantId, VersionId, catalog::Tenant};
 use leasehold_runtime::{Expected, Request, Runtimes};
-use leasehold_turns::{MOST_WAITING, Queue, SHORT_WAIT, Turn};
+use leasehold_turns::{Kind, MOST_WAITING, Queue, SHORT_WAIT, Turn};
 use parking_lot::Mutex;
+use swamped::Swamped;
 use throttle::Throttle;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{refusal::Refusal, unsent::Unsent};
 
@@ -51,13 +53,13 @@ const NOT_FORWARDED: Refusal = Refusal::Overloaded { retry_seconds: 0 };
 
 type Answer = Result<Response, Refusal>;
 
-/// A function's requests whose paths begin alike. Those that wait for an object then keep none of its other kinds out.
+/// A function's requests of one kind. Those that wait for an object then keep none of its other kinds out.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Lane(FunctionId, u8);
+pub(crate) struct Lane(FunctionId, Kind);
 
 impl Lane {
-    pub fn of(function: FunctionId, path: &str) -> Self {
-        Self(function, xxh3_64(path.split('/').nth(1).unwrap_or_default().as_bytes()) as u8)
+    pub fn of(function: FunctionId, method: &Method, path: &str) -> Self {
+        Self(function, Kind::of_request(method.as_str(), path))
     }
 }
 
@@ -88,7 +90,8 @@ struct Shared {
     throttle: Mutex<Throttle>,
     /// Whether the throttle knows of any function.
     is_shedding: AtomicBool,
-    /// For requests that wait for a deploy's new process.
+    swamped: Swamped,
+    /// For requests that wait for a deploy's new process, or for their refusal.
     room_to_wait: Semaphore,
     weight: Box<dyn Fn(TenantId) -> f32 + Send + Sync>,
 }
@@ -109,6 +112,7 @@ impl Shared {
             is_delayed: false.into(),
             throttle: Mutex::default(),
             is_shedding: false.into(),
+            swamped: Swamped::default(),
             room_to_wait: Semaphore::new(2 * MOST_WAITING),
             weight: Box::new(weight),
         })
@@ -146,6 +150,7 @@ impl Admission {
                 shared.is_shedding.store(throttle.is_in_use(), Relaxed);
                 runtimes.set_overloaded(throttle.has_crowd());
                 drop(throttle);
+                shared.swamped.tick();
                 std::thread::sleep(TICK);
             }
         });
@@ -161,6 +166,23 @@ impl Admission {
         }
         sleep(SHORT_WAIT).await;
         passes().then_some(()).ok_or(NOT_FORWARDED)
+    }
+
+    /// Refuses a request if its object would. That too comes late.
+    pub async fn before_calling(&self, lane: Lane, url: &Uri) -> Result<(), Refusal> {
+        if self.0.swamped.pass(lane, url) || std::env::var_os("SW_NO_THROTTLE").is_some() {
+            return Ok(());
+        }
+        self.wait_for(sleep(SHORT_WAIT)).await;
+        Err(NOT_FORWARDED)
+    }
+
+    /// Learns from a request that a handler has answered here.
+    pub fn handled(&self, lane: Lane, url: &Uri, ray: u64) {
+        match leasehold_turns::refused::had_call(ray) {
+            true => self.0.swamped.refused(lane, url, self.0.is_delayed.load(Relaxed)),
+            false => self.0.swamped.answered(lane, url),
+        }
     }
 
     /// Learns from the answer to a client's request, wherever that ran, and says when a refused client should return.

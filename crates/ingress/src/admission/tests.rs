@@ -41,7 +41,7 @@ async fn offer(
                 sleep(work).await;
                 Ok(Response::default())
             });
-            door.admit(&tenant, Lane::of(FunctionId([function; 16]), &format!("/api/{number}")), handler)
+            door.admit(&tenant, Lane::of(FunctionId([function; 16]), &Method::GET, &format!("/api/{number}")), handler)
                 .await
                 .ok()
                 .map(|_| *waited.wait())
@@ -86,7 +86,7 @@ async fn requests_that_are_stuck_keep_no_other_path_of_their_function_waiting() 
         sleep(3000 * MS).await;
         let (tenant, arrived) = (Tenant::new(TenantId([0; 16]), "a", GroupId(0)), Instant::now());
         let (lane, handler) =
-            (Lane::of(FunctionId([0; 16]), "/health"), std::future::ready(Ok(Response::default())));
+            (Lane::of(FunctionId([0; 16]), &Method::GET, "/health"), std::future::ready(Ok(Response::default())));
         door.admit(&tenant, lane, handler).await.ok().map(|_| arrived.elapsed())
     };
     let (stuck, other) = tokio::join!(offer(&door, 2000, |_| 0, 60_000 * MS), other);

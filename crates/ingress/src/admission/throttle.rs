@@ -9,6 +9,7 @@
 use std::collections::HashMap;
 
 use leasehold_model::FunctionId;
+use leasehold_turns::Name;
 
 use super::TICK;
 
@@ -23,8 +24,13 @@ const LONGEST_RETRY_SECONDS: f64 = 30.0;
 /// What is kept of the counts at each tick, so that they are about a second's.
 const FADING: f64 = 0.9;
 
-#[derive(Default)]
-pub(super) struct Throttle(HashMap<FunctionId, Held>);
+pub(super) struct Throttle<Key = FunctionId>(HashMap<Key, Held>);
+
+impl<Key> Default for Throttle<Key> {
+    fn default() -> Self {
+        Self(HashMap::new())
+    }
+}
 
 #[derive(Default)]
 struct Held {
@@ -42,7 +48,11 @@ impl Held {
     }
 }
 
-impl Throttle {
+impl<Key: Name> Throttle<Key> {
+    pub fn holds(&self, key: &Key) -> bool {
+        self.0.contains_key(key)
+    }
+
     pub fn is_in_use(&self) -> bool {
         !self.0.is_empty()
     }
@@ -52,20 +62,20 @@ impl Throttle {
     }
 
     /// Whether to forward a request.
-    pub fn pass(&mut self, function: FunctionId) -> bool {
+    pub fn pass(&mut self, function: Key) -> bool {
         self.0
             .get_mut(&function)
             .is_none_or(|held| (held.credits >= 1.0).then(|| held.credits -= 1.0).is_some())
     }
 
-    pub fn answered(&mut self, function: FunctionId) {
+    pub fn answered(&mut self, function: Key) {
         if let Some(held) = self.0.get_mut(&function) {
             (held.credits, held.answered) = (held.credits + CREDITS_AN_ANSWER, held.answered + 1.0);
         }
     }
 
     /// Gives the most seconds for which to keep the client away.
-    pub fn refused(&mut self, function: FunctionId, had_passed: bool) -> u16 {
+    pub fn refused(&mut self, function: Key, had_passed: bool) -> u16 {
         let held = self.0.entry(function).or_default();
         held.refused += 1.0;
         if had_passed {
