@@ -53,5 +53,4 @@ pub use grant::Busy;
 pub use guests::{Company, Delivery, Guest, Tally, Wire};
 pub use objects::{Objects, Options, StartError};
 pub use pace::Connection;
-pub use pace::{knob, shown}; // EXPERIMENT
 pub use visit::{Caller, Knock, Refusal, Turn, TurnedAway, Visit};

@@ -79,7 +79,15 @@ pub struct Pass<'a> {
 
 impl Pace {
     pub fn new(caller: Caller) -> Arc<Self> {
-        let state = State { batch: FIRST_BATCH, unspent: 1, unsent: 0, unheard: 0, was_slow: false, crowds: 0, behind_at: Instant::now() };
+        let state = State {
+            batch: FIRST_BATCH,
+            unspent: 1,
+            unsent: 0,
+            unheard: 0,
+            was_slow: false,
+            crowds: 0,
+            behind_at: Instant::now(),
+        };
         Arc::new(Self { caller, places: Semaphore::new(1), state: state.into() })
     }
 
@@ -130,18 +138,17 @@ impl Pace {
             pings.push(ping().await);
         }
         let mut state = self.state.lock();
-        state.batch = ((size as f64 * growth(&pings)).round() as usize).clamp(least, knob("MOST", MOST_BATCH));
+        state.batch = ((size as f64 * growth(&pings)).round() as usize).clamp(least, MOST_BATCH);
         (state.unheard, state.was_slow) = (state.unheard - 1, is_slow(&pings[0]));
         self.begin_batch_if_due(&mut state);
     }
 
     fn begin_batch_if_due(&self, state: &mut State) {
-        let at_a_time = if state.batch > FIRST_BATCH && !state.was_slow { knob("DEPTH", 2) } else { 1 };
+        let at_a_time = if state.batch > FIRST_BATCH && !state.was_slow { 2 } else { 1 };
         if state.unspent == 0 && state.unheard < at_a_time {
             (state.unspent, state.behind_at) = (state.batch, Instant::now());
             self.places.add_permits(state.batch);
         }
-        show(0, state.unspent == 0);
     }
 }
 
@@ -149,7 +156,7 @@ impl Crowd {
     /// How many of its calls should stand ready for the next batch.
     pub fn share(&self) -> usize {
         let state = self.0.state.lock();
-        (knob("READY", 1) * state.batch / state.crowds).max(FIRST_BATCH)
+        (state.batch / state.crowds).max(FIRST_BATCH)
     }
 }
 
@@ -158,40 +165,6 @@ impl Drop for Crowd {
         self.0.state.lock().crowds -= 1;
     }
 }
-
-// EXPERIMENT
-pub fn knob(name: &'static str, usual: usize) -> usize {
-    static KNOBS: std::sync::LazyLock<std::collections::HashMap<String, usize>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("SW_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    KNOBS.get(name).copied().unwrap_or(usual)
-}
-pub fn show(at: u64, is: bool) {
-    use std::os::unix::fs::FileExt;
-    static FILE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| {
-        std::fs::File::create(format!("{}.{}", std::env::var("SHOW").ok()?, std::process::id())).ok()
-    });
-    static LAST: [std::sync::atomic::AtomicBool; 4] = [const { std::sync::atomic::AtomicBool::new(false) }; 4];
-    if let Some(file) = &*FILE && LAST[at as usize].swap(is, std::sync::atomic::Ordering::Relaxed) != is {
-        _ = file.write_at(&[u8::from(is)], at);
-    }
-}
-pub struct Shown(u64);
-static COUNTS: Mutex<[usize; 4]> = Mutex::new([0; 4]);
-pub fn shown(at: u64) -> Shown {
-    let mut counts = COUNTS.lock();
-    counts[at as usize] += 1;
-    show(at, true);
-    Shown(at)
-}
-impl Drop for Shown {
-    fn drop(&mut self) {
-        let mut counts = COUNTS.lock();
-        counts[self.0 as usize] -= 1;
-        show(self.0, counts[self.0 as usize] > 0);
-    }
-}
-// END
 
 /// The next batch against the last, from the CPU time of the pings that followed that.
 ///

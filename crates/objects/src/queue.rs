@@ -2,7 +2,10 @@
 //! [`Pace`] a batch at a time, so that they take turns there with those of other objects. Kinds of call take turns here,
 //! so a rare one passes a common one's crowd.
 
-use std::{sync::{Arc, Weak}, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use leasehold_turns::{Kind, Queue, SHORT_WAIT};
 use parking_lot::Mutex;
@@ -49,7 +52,10 @@ impl Line {
 
 impl CallQueue {
     pub fn new(pace_of_process: &Arc<Pace>) -> Self {
-        Self { from_outside: Line::new(pace_of_process.clone()), from_objects: Line::new(Pace::new(Caller::Object)) }
+        Self {
+            from_outside: Line::new(pace_of_process.clone()),
+            from_objects: Line::new(Pace::new(Caller::Object)),
+        }
     }
 
     /// Waits for a call's turn, and then for its `pass` from the pace that it is given. `None` if it must not start.
@@ -68,7 +74,6 @@ impl CallQueue {
         };
         let line = if caller == Caller::Outside { &self.from_outside } else { &self.from_objects };
         let crowd = line.join();
-        let _shown = (caller == Caller::Outside).then(|| crate::pace::shown(1)); // EXPERIMENT
         let mut turn = line.turns.enter(((), kind), usize::MAX, is_too_late).await?;
         let pass = pass(&line.pace).await;
         let waited = arrived.elapsed();
@@ -136,6 +141,27 @@ mod tests {
         assert!(of_crowd >= of_others / 10, "{of_crowd} against {of_others}");
     }
 
+    /// Each call's task runs 2 ms after it has its turn, as on a busy node.
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_keeps_its_process_busy_and_a_rare_kind_of_call_passes_it() {
+        let (pace, process, ms) = (Pace::new(Caller::Outside), Model::new(), Duration::from_millis(1));
+        let (queue, began) = (CallQueue::new(&pace), Instant::now());
+        let call = async |method, after| {
+            sleep(after).await;
+            let pass = async |pace| {
+                sleep(ms * 2).await;
+                Pace::pass(pace, process.unstarted()).await
+            };
+            let pass =
+                queue.admit((Caller::Outside, Kind::of_method(method)), pass, || false, Duration::default);
+            process.send(pass.await.unwrap(), ms / 10) - began - after
+        };
+        let reads = join_all((0..8000).map(|_| call("read", Duration::ZERO)));
+        let (reads, hold) = futures::join!(reads, call("hold", ms * 300));
+        let last = reads.into_iter().max().unwrap();
+        assert!(last < ms * 900 && hold < ms * 70, "{last:?}, {hold:?}");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_burst_is_served_whole_while_its_callers_stay() {
         assert_eq!(served(1000, Duration::ZERO, Duration::from_secs(60)).await, (1000, 1000));
@@ -170,8 +196,9 @@ mod tests {
         for (cpu_share, is_started) in [(0.1, true), (1.0, false)] {
             let (queue, start) = (CallQueue::new(&Pace::new(Caller::Outside)), Instant::now());
             let cpu_time = || start.elapsed().mul_f64(cpu_share);
-            let call =
-                |number| queue.admit(outside(), move |_| in_batches(number, LONGEST_WAIT * 2), || false, cpu_time);
+            let call = |number| {
+                queue.admit(outside(), move |_| in_batches(number, LONGEST_WAIT * 2), || false, cpu_time)
+            };
             assert_eq!(join_all((0..=FIRST_BATCH).map(call)).await[FIRST_BATCH].is_some(), is_started);
         }
     }

@@ -94,8 +94,6 @@ impl Switch {
             if !self.state.lock().0.sessions.is_worth_a_wait(recipient, frames) {
                 return;
             }
-            if leasehold_objects::knob("WAIT", 1) == 0 { return; } // EXPERIMENT
-            let _shown = leasehold_objects::shown(2); // EXPERIMENT
             heard.await;
         }
     }

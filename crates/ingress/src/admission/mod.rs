@@ -170,7 +170,7 @@ impl Admission {
 
     /// Refuses a request if its object would. That too comes late.
     pub async fn before_calling(&self, lane: Lane, url: &Uri) -> Result<(), Refusal> {
-        if self.0.swamped.pass(lane, url) || std::env::var_os("SW_NO_THROTTLE").is_some() {
+        if self.0.swamped.pass(lane, url) {
             return Ok(());
         }
         self.wait_for(sleep(SHORT_WAIT)).await;

@@ -78,7 +78,11 @@ impl Swamped {
         }
         let words = words_of(url);
         let crowd = crowds.entry(lane).or_insert(Crowd { words, refused: 0 });
-        crowd.words.iter_mut().zip(words).for_each(|(common, word)| *common = word.filter(|_| *common == word));
+        crowd
+            .words
+            .iter_mut()
+            .zip(words)
+            .for_each(|(common, word)| *common = word.filter(|_| *common == word));
         crowd.refused += 1;
         throttle.refused(lane, true);
         self.is_in_use.store(true, Relaxed);

@@ -41,10 +41,14 @@ async fn offer(
                 sleep(work).await;
                 Ok(Response::default())
             });
-            door.admit(&tenant, Lane::of(FunctionId([function; 16]), &Method::GET, &format!("/api/{number}")), handler)
-                .await
-                .ok()
-                .map(|_| *waited.wait())
+            door.admit(
+                &tenant,
+                Lane::of(FunctionId([function; 16]), &Method::GET, &format!("/api/{number}")),
+                handler,
+            )
+            .await
+            .ok()
+            .map(|_| *waited.wait())
         })
     };
     join_all((0..4 * rate).map(ask)).await.into_iter().map(Result::unwrap).collect()
@@ -85,8 +89,10 @@ async fn requests_that_are_stuck_keep_no_other_path_of_their_function_waiting() 
     let other = async {
         sleep(3000 * MS).await;
         let (tenant, arrived) = (Tenant::new(TenantId([0; 16]), "a", GroupId(0)), Instant::now());
-        let (lane, handler) =
-            (Lane::of(FunctionId([0; 16]), &Method::GET, "/health"), std::future::ready(Ok(Response::default())));
+        let (lane, handler) = (
+            Lane::of(FunctionId([0; 16]), &Method::GET, "/health"),
+            std::future::ready(Ok(Response::default())),
+        );
         door.admit(&tenant, lane, handler).await.ok().map(|_| arrived.elapsed())
     };
     let (stuck, other) = tokio::join!(offer(&door, 2000, |_| 0, 60_000 * MS), other);

@@ -12,16 +12,18 @@ pub struct Model {
     done_at: Mutex<Vec<Instant>>,
     /// What it spends on other things before it answers a ping.
     other_work: Duration,
+    /// How long its node takes to hear of an answer.
+    lag: Duration,
     pings: Mutex<usize>,
 }
 
 impl Model {
     pub fn new() -> Arc<Self> {
-        Self::with_other_work(Duration::ZERO)
+        Self::with(Duration::ZERO, Duration::ZERO)
     }
 
-    fn with_other_work(other_work: Duration) -> Arc<Self> {
-        Arc::new(Self { began: Instant::now(), done_at: Mutex::default(), other_work, pings: 0.into() })
+    pub fn with(other_work: Duration, lag: Duration) -> Arc<Self> {
+        Arc::new(Self { began: Instant::now(), done_at: Mutex::default(), other_work, lag, pings: 0.into() })
     }
 
     pub fn unstarted(&self) -> usize {
@@ -48,7 +50,9 @@ impl Model {
         let sent = Instant::now();
         *self.pings.lock() += 1;
         sleep_until(self.clear_at() + self.other_work).await;
-        sent.elapsed()
+        let used = sent.elapsed();
+        sleep(self.lag).await;
+        used
     }
 
     /// Calls arrive `gap` apart. Gives how long each waited in the node, and how long it was in the process.
@@ -89,6 +93,14 @@ async fn a_backlog_stands_in_the_node_and_the_process_is_never_idle() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_process_does_not_sleep_while_its_busy_node_hears_of_a_batch() {
+    let (process, pace) = (Model::with(Duration::ZERO, MS * 15), Pace::new(Caller::Outside));
+    process.serve(&pace, 5000, Duration::ZERO, MS / 5).await;
+    let took = process.clear_at() - process.began;
+    assert!(took < MS * 1100, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_crowd_owes_nothing_to_the_cost_of_the_last() {
     let (process, pace) = (Model::new(), Pace::new(Caller::Outside));
     process.serve(&pace, 300, Duration::ZERO, Duration::from_micros(50)).await;
@@ -99,7 +111,7 @@ async fn a_crowd_owes_nothing_to_the_cost_of_the_last() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_job_does_not_starve_cheap_calls() {
-    let (process, pace) = (Model::with_other_work(MS * 200), Pace::new(Caller::Outside));
+    let (process, pace) = (Model::with(MS * 200, Duration::ZERO), Pace::new(Caller::Outside));
     let bursts = (0..100).map(async |number| {
         sleep(MS * 100 * number).await;
         process.serve(&pace, 20, Duration::ZERO, MS / 10).await

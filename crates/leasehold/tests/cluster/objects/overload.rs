@@ -2,6 +2,7 @@
 
 mod afterwork;
 mod reclaiming;
+mod swamped;
 
 use std::time::{Duration, Instant, SystemTime};
 

@@ -1,0 +1,84 @@
+//! One object that a crowd calls, or waits on.
+
+use tokio::task::JoinHandle;
+
+use super::*;
+
+async fn room() -> (Fleet, App) {
+    let fleet = Fleet::start_with(1, vec![Launch::default(); 2]).await;
+    let app = fleet.deploy(Script::new("room", include_str!("swamped.js")).object("ROOMS", "Room")).await;
+    for node in 0..2 {
+        app.via(node).get_when_served("/waiting").await;
+    }
+    (fleet, app)
+}
+
+fn send(app: &App, node: usize, path: &str) -> JoinHandle<Reply> {
+    tokio::spawn(Reply::to(app.via(node % 2).request(Method::GET, path).timeout(Duration::from_secs(300))))
+}
+
+async fn until_waiting(app: &App, count: usize) {
+    eventually("all are waiting", async || (call(app, "/waiting").await == count).then_some(())).await;
+}
+
+/// Each request waits with `each` calls.
+async fn wait_with(app: &App, what: &str, requests: usize, each: usize) -> Vec<JoinHandle<Reply>> {
+    let mut waiting = Vec::new();
+    for number in 0..requests {
+        waiting.push(send(app, number, &format!("/{what}/{each}")));
+        until_waiting(app, waiting.len() * each).await;
+    }
+    waiting
+}
+
+async fn all_are_released(waiting: Vec<JoinHandle<Reply>>, each: usize) {
+    for reply in join_all(waiting).await {
+        assert_eq!(reply.unwrap().json(), json!({ "released": each }));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_polls_and_streams_do_not_keep_out_the_write_that_releases_them() {
+    let (_fleet, app) = room().await;
+    for (what, release) in [("polls", "/release"), ("fetches", "/post"), ("streams", "/post")] {
+        let waiting = wait_with(&app, what, 4, 500).await;
+        assert_eq!(call(&app, release).await, 2000, "{what}");
+        all_are_released(waiting, 500).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn past_the_limit_it_is_new_waiters_that_are_refused() {
+    let (_fleet, app) = room().await;
+    let waiting = wait_with(&app, "polls", 15, 2000).await;
+    let late = send(&app, 0, "/polls/1000");
+    let refused = eventually("the late ones wait or are refused", async || {
+        let [waiting, refused] = [call(&app, "/waiting").await, call(&app.via(0), "/refused").await];
+        let refused = refused.as_u64().unwrap();
+        (waiting == 31_000 - refused).then_some(refused)
+    })
+    .await;
+    assert!(refused >= 700, "{refused}");
+    assert_eq!(call(&app, "/release").await, 31_000 - refused);
+    all_are_released(waiting, 2000).await;
+    assert_eq!(late.await.unwrap().json()["overloaded"], refused);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rare_call_passes_a_crowd_but_no_earlier_call_of_its_own_stub() {
+    const READS: u64 = 2000;
+    let (_fleet, app) = room().await;
+    // One node is the object's own, and the other relays its calls.
+    for node in 0..2 {
+        let (app, first) = (app.via(node), call(&app, "/hold").await.as_u64().unwrap());
+        let reads_so_far = async || call(&app, "/hold").await.as_u64().unwrap() - first;
+        let crowd = tokio::spawn(Reply::to(app.request(Method::GET, &format!("/reads/{READS}"))));
+        let served =
+            eventually("the crowd is there", async || Some(reads_so_far().await).filter(|it| *it > 50));
+        let (served, by_the_next) = (served.await, reads_so_far().await);
+        assert!(by_the_next < READS / 2, "via {node}: after {served} reads, and then {by_the_next}");
+        let [before, read, after] = serde_json::from_value::<[u64; 3]>(call(&app, "/inOrder").await).unwrap();
+        assert!(before < read && read <= after, "{before}, {read}, {after}");
+        assert_eq!(crowd.await.unwrap().json(), json!({ "number": READS }));
+    }
+}
