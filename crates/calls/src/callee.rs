@@ -18,6 +18,7 @@ use leasehold_objects::{
 };
 use leasehold_runtime::Agent;
 use leasehold_timing::{Phase, Running, Timer};
+use leasehold_turns::fates;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -170,12 +171,13 @@ async fn try_to_start(
         leasehold_timing::enter(Phase::Gate);
         let frames = first.frames_for(Some(&*visit.gate())).await?;
         leasehold_timing::enter(Phase::Pacing);
-        let kind = kind::of(frames);
+        let (kind, queued) = (kind::of(frames), Instant::now());
         let turn = match visit.take_turn(&*switch, kind, || from.is_given_up(first)).await {
             Ok(turn) => turn,
             Err(TurnedAway::Overloaded) => return Err(Failure::OVERLOADED),
             Err(TurnedAway::SentBack) => return Ok(None),
         };
+        fates::note_wait(call.ray, queued.elapsed());
         if !is_upgrade && !visit.may_stay_open(kind) {
             return Err(Failure::TOO_MANY_OPEN);
         }

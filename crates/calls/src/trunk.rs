@@ -64,6 +64,9 @@ pub struct ObjectCall {
     /// Present if a handler may hand the WebSocket to its client. Only the caller's node knows.
     #[serde(skip)]
     pub ticket: Option<Box<Ticket>>,
+    /// That of the request whose handler made it, on that request's node.
+    #[serde(skip)]
+    pub ray: Option<u64>,
 }
 
 impl ObjectCall {
@@ -86,11 +89,12 @@ impl ObjectCall {
             is_alone: false,
             rejoins: None,
             ticket: None,
+            ray: None,
         }
     }
 
-    pub fn with_ticket(self, ticket: Option<Ticket>) -> Self {
-        Self { ticket: ticket.map(Box::new), ..self }
+    pub fn for_request(self, ray: Option<u64>, ticket: Option<Ticket>) -> Self {
+        Self { ray, ticket: ticket.map(Box::new), ..self }
     }
 
     pub fn key(&self) -> ObjectKey {

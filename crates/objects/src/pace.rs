@@ -15,7 +15,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
+use leasehold_runtime::Process;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
@@ -30,6 +31,8 @@ const MOST_BATCH: usize = 256;
 /// About how long its batches should keep the process's other work waiting. It is in the process's CPU time, since on a
 /// full node a ping is slow whatever went before it.
 const BATCH_TIME: Duration = Duration::from_millis(30);
+/// Large answers keep those behind them waiting for longer than they took to make. A node relays about 250 MB a second.
+const RELAY_NANOS_A_BYTE: u64 = 4;
 /// After a batch that took twice that, the process gets up to this many pings in all to finish what the calls led to.
 const MOST_PINGS: usize = 3;
 /// A batch is at most this many times the last, in a process that spends its time on other things. Otherwise it doubles.
@@ -43,6 +46,16 @@ pub trait Connection: Send + Sync + 'static {
     fn unstarted(&self) -> usize;
     /// Ends once it has started them all, or has gone.
     fn ping(&self) -> BoxFuture<'_, ()>;
+    /// All that the process has sent on it.
+    fn heard_bytes(&self) -> u64;
+}
+
+/// Gives how long the process's work so far has kept a ping waiting, as if it and its node had cores of their own.
+pub async fn ping(process: &Process, connection: &impl Connection) -> Duration {
+    let (cpu_before, bytes_before) = (process.cpu_time(), connection.heard_bytes());
+    connection.ping().await;
+    let to_relay = Duration::from_nanos((connection.heard_bytes() - bytes_before) * RELAY_NANOS_A_BYTE);
+    process.cpu_time().saturating_sub(cpu_before).max(to_relay)
 }
 
 pub struct Pace {
@@ -125,7 +138,7 @@ impl Pace {
         Crowd(self.clone())
     }
 
-    /// Follows a batch of this `size`. `ping` gives the CPU time that the process used meanwhile.
+    /// Follows a batch of this `size`. `ping` stands for [`ping`].
     async fn hear_of_batch<F: Future<Output = Duration>>(&self, size: usize, ping: impl Fn() -> F) {
         let (least, most_pings) = match self.caller {
             Caller::Outside => (1, MOST_PINGS),
@@ -192,9 +205,14 @@ impl Pass<'_> {
         if state.unspent == 0 {
             metrics::counter!("leasehold_object_call_batches_total").increment(1);
             let (pace, size, ping) = (self.pace.clone(), state.batch, make_ping());
-            tokio::spawn(async move { pace.hear_of_batch(size, ping).await });
             state.unheard += 1;
-            self.pace.begin_batch_if_due(&mut state);
+            drop(state);
+            // Its first poll sends the ping, which must go ahead of the next batch.
+            let mut hearing = Box::pin(async move { pace.hear_of_batch(size, ping).await });
+            if (&mut hearing).now_or_never().is_none() {
+                tokio::spawn(hearing);
+            }
+            self.pace.begin_batch_if_due(&mut self.pace.state.lock());
         }
     }
 }

@@ -16,7 +16,7 @@ use leasehold_model::room_in_share;
 use leasehold_turns::Kind;
 use parking_lot::Mutex;
 
-/// One kind may have 30,000 of them. That many streams fit in what a process may hold beside its heap.
+/// One kind may have 30,000 of them. That many small ones fit in its JavaScript heap.
 const MOST: u64 = 40_000;
 /// The first so many calls are not told apart, so that a calm process's take no lock.
 const FEW: usize = 256;
@@ -49,6 +49,12 @@ impl Waiting {
             by_kind.insert(kind, held + 1);
             Waiter(self.clone(), Some(kind))
         })
+    }
+}
+
+impl Waiter {
+    pub fn is_one_of_many(&self) -> bool {
+        self.1.is_some()
     }
 }
 

@@ -10,7 +10,7 @@ use core::{
 };
 
 use crate::{
-    before_polling, before_sending, heaps,
+    after_sending_part, before_polling, before_sending, heaps,
     wakes::{self, Event},
 };
 
@@ -64,6 +64,9 @@ struct Message {
 fn sent(fd: c_int, outcome: c_long, length: impl FnOnce() -> usize) -> c_long {
     if outcome < 0 || (outcome as usize) < length() {
         wakes::await_room(fd);
+        if outcome > 0 {
+            after_sending_part(fd);
+        }
     }
     outcome
 }

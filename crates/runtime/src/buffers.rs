@@ -28,7 +28,7 @@ struct Counts {
 }
 
 /// Counts toward its process's [`Buffers`] until it is dropped.
-pub(crate) struct Allowance {
+pub struct Allowance {
     buffers: Buffers,
     bytes: u64,
 }
@@ -49,6 +49,11 @@ impl Buffers {
 
     pub(crate) fn for_upload(&self) -> Allowance {
         self.allow(UPLOAD_BYTES)
+    }
+
+    /// One of a crowd that stays open. An event stream takes about 100 KB.
+    pub(crate) fn for_waiter(&self) -> Allowance {
+        self.allow(crate::watchdog::REQUEST_BYTES)
     }
 
     pub(crate) fn for_compression(&self) -> Allowance {

@@ -42,7 +42,7 @@ mod watchdog;
 
 pub use agent::{Agent, Awaiting, Calling};
 pub use backend::{Backend, Requester};
-pub use buffers::{Buffers, Download};
+pub use buffers::{Allowance, Buffers, Download};
 pub use check::{Entrypoint, Exports};
 pub use debug_port::DebugPort;
 pub use error::RunError;

@@ -23,7 +23,8 @@ impl Kind {
     pub fn of_request(method: &str, path: &str) -> Self {
         let mut route = FixedState::default().build_hasher();
         for word in path.split('/').filter(|word| !word.is_empty()).take(WORDS) {
-            (!word.bytes().any(|byte| byte.is_ascii_digit())).then_some(word).hash(&mut route);
+            let has_digit = word.bytes().any(|byte| byte.is_ascii_digit());
+            (if has_digit { "0" } else { word }).hash(&mut route);
         }
         let writes = !matches!(method, "GET" | "HEAD");
         Self(u32::from_le_bytes([route.finish() as u8, writes.into(), 1, 0]))

@@ -11,8 +11,8 @@
 //! time runs out. That party's newest then go first, since their callers are still there, and the rest are refused after
 //! [`SHORT_WAIT`]. journal/one-queue.md has the reasons.
 
+pub mod fates;
 mod kind;
-pub mod refused;
 mod rules;
 
 use std::{pin::pin, sync::Arc, time::Duration};

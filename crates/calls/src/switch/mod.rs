@@ -15,7 +15,16 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::{cell::Cell, io, mem::take, pin::Pin, sync::Arc};
+use std::{
+    cell::Cell,
+    io,
+    mem::take,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::{Buf, BytesMut};
 use futures::{
@@ -56,6 +65,7 @@ pub struct Switch {
     called: Notify,
     /// A callee's process has written.
     heard: Notify,
+    heard_bytes: AtomicU64,
     translator: StubTranslator,
 }
 
@@ -68,6 +78,7 @@ impl Switch {
             outbox: Outbox::default(),
             called: Notify::new(),
             heard: Notify::new(),
+            heard_bytes: 0.into(),
             translator,
         })
     }
@@ -154,7 +165,11 @@ impl Switch {
             OptionFuture::from(switch.map(async |switch| switch.ping().await)).map(drop).boxed()
         });
         let serve = self.serve(stream.into(), events, BytesMut::new(), |frames| {
-            self.take(frames, Table::receive_from_callee).inspect(|()| self.heard.notify_waiters())
+            let before = frames.0.len();
+            self.take(frames, Table::receive_from_callee)?;
+            self.heard_bytes.fetch_add((before - frames.0.len()) as u64, Relaxed);
+            self.heard.notify_waiters();
+            Ok(())
         });
         tokio::select! {
             biased;
@@ -282,6 +297,10 @@ impl Connection for Switch {
 
     fn ping(&self) -> BoxFuture<'_, ()> {
         self.translator.ping().boxed()
+    }
+
+    fn heard_bytes(&self) -> u64 {
+        self.heard_bytes.load(Relaxed)
     }
 }
 

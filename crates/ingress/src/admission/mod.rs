@@ -20,7 +20,7 @@ use axum::response::Response;
 use http::{Method, Uri};
 use leasehold_model::{Delay, FunctionId, TenantId, VersionId, catalog::Tenant};
 use leasehold_runtime::{Expected, Request, Runtimes};
-use leasehold_turns::{Kind, MOST_WAITING, Queue, SHORT_WAIT, Turn};
+use leasehold_turns::{Kind, MOST_WAITING, Queue, SHORT_WAIT, Turn, fates};
 use parking_lot::Mutex;
 use swamped::Swamped;
 use throttle::Throttle;
@@ -179,10 +179,7 @@ impl Admission {
 
     /// Learns from a request that a handler has answered here.
     pub fn handled(&self, lane: Lane, url: &Uri, ray: u64) {
-        match leasehold_turns::refused::had_call(ray) {
-            true => self.0.swamped.refused(lane, url, self.0.is_delayed.load(Relaxed)),
-            false => self.0.swamped.answered(lane, url),
-        }
+        self.0.swamped.learn(lane, url, fates::of(ray), self.0.is_delayed.load(Relaxed));
     }
 
     /// Learns from the answer to a client's request, wherever that ran, and says when a refused client should return.

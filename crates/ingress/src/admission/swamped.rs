@@ -3,6 +3,7 @@
 //!
 //! The door can't know which object a request will call, so it learns what the requests whose calls are refused have in
 //! common. Those that are like them are [throttled](Throttle), and so another event's page on the same route is not.
+//! The throttle then keeps the object's queue short, so that it is always busy and has to refuse none.
 //! journal/a-swamped-object.md has the reasons.
 
 use std::{
@@ -11,6 +12,7 @@ use std::{
 };
 
 use http::Uri;
+use leasehold_turns::fates::Fate;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,6 +47,18 @@ fn words_of(url: &Uri) -> [Option<u64>; WORDS] {
 }
 
 impl State {
+    fn add_to_crowd(&mut self, lane: Lane, url: &Uri) {
+        let words = words_of(url);
+        let crowd = self.crowds.entry(lane).or_insert(Crowd { words, refused: 0 });
+        crowd
+            .words
+            .iter_mut()
+            .zip(words)
+            .for_each(|(common, word)| *common = word.filter(|_| *common == word));
+        crowd.refused += 1;
+        self.throttle.refused(lane, true);
+    }
+
     fn is_in_crowd(&self, lane: Lane, url: &Uri) -> bool {
         self.crowds.get(&lane).filter(|crowd| crowd.refused >= LEAST_REFUSED).is_some_and(|crowd| {
             crowd.words.iter().zip(words_of(url)).all(|(common, word)| common.is_none() || *common == word)
@@ -61,31 +75,22 @@ impl Swamped {
         }
     }
 
-    pub fn answered(&self, lane: Lane, url: &Uri) {
-        if self.is_in_use.load(Relaxed) {
-            let mut state = self.state.lock();
-            if state.is_in_crowd(lane, url) {
-                state.throttle.answered(lane);
-            }
-        }
-    }
-
     /// A URL may lead to many objects, by a cookie. So none is throttled for the sake of one until the node `is_delayed`.
-    pub fn refused(&self, lane: Lane, url: &Uri, is_delayed: bool) {
-        let State { throttle, crowds } = &mut *self.state.lock();
-        if !is_delayed && !crowds.contains_key(&lane) {
+    pub fn learn(&self, lane: Lane, url: &Uri, fate: Fate, is_delayed: bool) {
+        let may_begin = fate == Fate::Refused && is_delayed;
+        if !may_begin && !self.is_in_use.load(Relaxed) {
             return;
         }
-        let words = words_of(url);
-        let crowd = crowds.entry(lane).or_insert(Crowd { words, refused: 0 });
-        crowd
-            .words
-            .iter_mut()
-            .zip(words)
-            .for_each(|(common, word)| *common = word.filter(|_| *common == word));
-        crowd.refused += 1;
-        throttle.refused(lane, true);
-        self.is_in_use.store(true, Relaxed);
+        let mut state = self.state.lock();
+        match fate {
+            Fate::Prompt if state.is_in_crowd(lane, url) => state.throttle.answered(lane),
+            Fate::Late if state.is_in_crowd(lane, url) => state.throttle.answered_late(lane),
+            Fate::Refused if may_begin || state.crowds.contains_key(&lane) => {
+                state.add_to_crowd(lane, url);
+                self.is_in_use.store(true, Relaxed);
+            }
+            _ => {}
+        }
     }
 
     pub fn tick(&self) {
@@ -116,7 +121,7 @@ mod tests {
         let swamped = Swamped::default();
         for ticket in 0..100 {
             let (lane, url) = request(&format!("/events/e1/position?ticket={ticket}"));
-            swamped.refused(lane, &url, is_delayed);
+            swamped.learn(lane, &url, Fate::Refused, is_delayed);
         }
         swamped
     }
@@ -124,8 +129,10 @@ mod tests {
     #[test]
     fn a_crowd_passes_about_as_fast_as_it_is_served_and_other_events_and_routes_all_pass() {
         let (swamped, (lane, url)) = (swamp(true), request("/events/e1/position?ticket=500"));
-        (0..80).for_each(|_| swamped.answered(lane, &url));
+        (0..80).for_each(|_| swamped.learn(lane, &url, Fate::Prompt, false));
         assert_eq!(passed(&swamped, "/events/e1/position?ticket=501"), 90);
+        (0..80).for_each(|_| swamped.learn(lane, &url, Fate::Late, false));
+        assert_eq!(passed(&swamped, "/events/e1/position?ticket=501"), 70);
         assert_eq!(passed(&swamped, "/events/e2/position?ticket=501"), 1000);
         assert_eq!(passed(&swamped, "/events/e1/hold?ticket=501"), 1000);
     }

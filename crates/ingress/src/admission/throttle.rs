@@ -15,6 +15,8 @@ use super::TICK;
 
 /// A request spends one credit, and its answer earns this many. So about one in nine is refused further on.
 const CREDITS_AN_ANSWER: f64 = 1.125;
+/// An answer that has queued for long earns this many, so that the queue shrinks.
+const CREDITS_A_LATE_ANSWER: f64 = 0.875;
 const CREDITS_A_TICK: f64 = 0.1;
 /// How long a function is held back after the last refusal at a door.
 const REMEMBERED_TICKS: u32 = 30;
@@ -71,6 +73,12 @@ impl<Key: Name> Throttle<Key> {
     pub fn answered(&mut self, function: Key) {
         if let Some(held) = self.0.get_mut(&function) {
             (held.credits, held.answered) = (held.credits + CREDITS_AN_ANSWER, held.answered + 1.0);
+        }
+    }
+
+    pub fn answered_late(&mut self, key: Key) {
+        if let Some(held) = self.0.get_mut(&key) {
+            (held.credits, held.quiet_ticks) = (held.credits + CREDITS_A_LATE_ANSWER, 0);
         }
     }
 
