@@ -13,7 +13,7 @@
 //!
 //! journal/pacing-a-process.md has the reasons.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use leasehold_runtime::Process;
@@ -71,10 +71,10 @@ struct State {
     unspent: usize,
     /// The calls that needed no place, and have yet to be sent.
     unsent: usize,
-    /// The batches that have been sent, and have not been heard of.
-    unheard: usize,
-    /// Whether the last that was heard of took the process long. Its pings then tell what else it does, and need it to themselves.
-    was_slow: bool,
+    /// The sizes of the batches that have been sent, and have not been heard of.
+    unheard: VecDeque<usize>,
+    /// How many of those it may have. It is one while they take it long, since its pings must then tell what else it does.
+    at_a_time: usize,
     /// The objects that have a [`Crowd`] waiting.
     crowds: usize,
     behind_at: Instant,
@@ -96,8 +96,8 @@ impl Pace {
             batch: FIRST_BATCH,
             unspent: 1,
             unsent: 0,
-            unheard: 0,
-            was_slow: false,
+            unheard: VecDeque::new(),
+            at_a_time: 1,
             crowds: 0,
             behind_at: Instant::now(),
         };
@@ -115,7 +115,7 @@ impl Pace {
         if !keeps_up(&state) {
             let now = Instant::now();
             if now - std::mem::replace(&mut state.behind_at, now) > MEMORY {
-                state.batch = FIRST_BATCH;
+                (state.batch, state.at_a_time) = (FIRST_BATCH, 1);
                 let stale = (places - 1).min(state.unspent - 1);
                 state.unspent -= self.places.forget_permits(stale);
             }
@@ -138,27 +138,32 @@ impl Pace {
         Crowd(self.clone())
     }
 
-    /// Follows a batch of this `size`. `ping` stands for [`ping`].
-    async fn hear_of_batch<F: Future<Output = Duration>>(&self, size: usize, ping: impl Fn() -> F) {
+    /// Follows a batch, with which the process has been sent so many `calls` that it has not been heard to start.
+    /// `ping` stands for [`ping`].
+    async fn hear_of_batch<F: Future<Output = Duration>>(&self, calls: usize, ping: impl Fn() -> F) {
         let (least, most_pings) = match self.caller {
             Caller::Outside => (1, MOST_PINGS),
             Caller::Object => (FIRST_BATCH, 1),
         };
         let is_slow = |ping: &Duration| *ping > BATCH_TIME * 2;
-        let is_alone = || matches!(*self.state.lock(), State { unheard: 1, unspent: 0, .. });
+        let is_alone =
+            || matches!(&*self.state.lock(), State { unheard, unspent: 0, .. } if unheard.len() == 1);
         let mut pings = vec![ping().await];
         while pings.len() < most_pings && pings.last().is_some_and(is_slow) && is_alone() {
             pings.push(ping().await);
         }
         let mut state = self.state.lock();
-        state.batch = ((size as f64 * growth(&pings)).round() as usize).clamp(least, MOST_BATCH);
-        (state.unheard, state.was_slow) = (state.unheard - 1, is_slow(&pings[0]));
+        // A process that starts a batch before the next is sent never has two, and would never be given more.
+        let calls = if pings[0] < BATCH_TIME / 4 { calls.max(state.at_a_time * state.batch) } else { calls };
+        let calls = (calls as f64 * growth(&pings)).round() as usize;
+        state.at_a_time = if calls > 2 * FIRST_BATCH && !is_slow(&pings[0]) { 2 } else { 1 };
+        state.batch = calls.div_ceil(state.at_a_time).clamp(least, MOST_BATCH);
+        state.unheard.pop_front();
         self.begin_batch_if_due(&mut state);
     }
 
     fn begin_batch_if_due(&self, state: &mut State) {
-        let at_a_time = if state.batch > FIRST_BATCH && !state.was_slow { 2 } else { 1 };
-        if state.unspent == 0 && state.unheard < at_a_time {
+        if state.unspent == 0 && state.unheard.len() < state.at_a_time {
             (state.unspent, state.behind_at) = (state.batch, Instant::now());
             self.places.add_permits(state.batch);
         }
@@ -204,11 +209,12 @@ impl Pass<'_> {
         state.unspent -= 1;
         if state.unspent == 0 {
             metrics::counter!("leasehold_object_call_batches_total").increment(1);
-            let (pace, size, ping) = (self.pace.clone(), state.batch, make_ping());
-            state.unheard += 1;
+            let State { unheard, batch, .. } = &mut *state;
+            unheard.push_back(*batch);
+            let (pace, calls, ping) = (self.pace.clone(), unheard.iter().sum(), make_ping());
             drop(state);
             // Its first poll sends the ping, which must go ahead of the next batch.
-            let mut hearing = Box::pin(async move { pace.hear_of_batch(size, ping).await });
+            let mut hearing = Box::pin(async move { pace.hear_of_batch(calls, ping).await });
             if (&mut hearing).now_or_never().is_none() {
                 tokio::spawn(hearing);
             }

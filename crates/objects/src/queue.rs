@@ -59,10 +59,12 @@ impl CallQueue {
     }
 
     /// Waits for a call's turn, and then for its `pass` from the pace that it is given. `None` if it must not start.
+    ///
+    /// That is also given how many calls have no turn. A process that they wait for doesn't keep up, however soon it starts the rest.
     pub async fn admit<'a, F: Future>(
         &'a self,
         (caller, kind): (Caller, Kind),
-        pass: impl FnOnce(&'a Arc<Pace>) -> F,
+        pass: impl FnOnce(&'a Arc<Pace>, usize) -> F,
         has_left: impl Fn() -> bool,
         cpu_time: impl Fn() -> Duration,
     ) -> Option<F::Output> {
@@ -75,7 +77,7 @@ impl CallQueue {
         let line = if caller == Caller::Outside { &self.from_outside } else { &self.from_objects };
         let crowd = line.join();
         let mut turn = line.turns.enter(((), kind), usize::MAX, is_too_late).await?;
-        let pass = pass(&line.pace).await;
+        let pass = pass(&line.pace, Arc::strong_count(&crowd).saturating_sub(line.turns.running())).await;
         let waited = arrived.elapsed();
         let starts = waited <= SHORT_WAIT || !(has_left() || is_too_late(waited));
         line.turns.set_turns(crowd.share());
@@ -105,7 +107,7 @@ mod tests {
             let deadline = Instant::now() + patience;
             let pass = async { pace.pass(process.unstarted()).await };
             let has_left = || Instant::now() > deadline;
-            let pass = queue.admit(outside(), |_| pass, has_left, || process.cpu_time()).await?;
+            let pass = queue.admit(outside(), |_, _| pass, has_left, || process.cpu_time()).await?;
             Some(process.send(pass, Duration::from_millis(10)) <= deadline)
         };
         let started = Vec::from_iter(join_all((0..calls).map(call)).await.into_iter().flatten());
@@ -127,7 +129,7 @@ mod tests {
             while Instant::now() < ends {
                 let pass = async { pace.pass(process.unstarted()).await };
                 let pass = match is_in_crowd {
-                    true => queue.admit(outside(), |_| pass, || false, Duration::default).await.unwrap(),
+                    true => queue.admit(outside(), |_, _| pass, || false, Duration::default).await.unwrap(),
                     false => pass.await,
                 };
                 sleep_until(process.send(pass, Duration::from_millis(30))).await;
@@ -148,9 +150,9 @@ mod tests {
         let (queue, began) = (CallQueue::new(&pace), Instant::now());
         let call = async |method, after| {
             sleep(after).await;
-            let pass = async |pace| {
+            let pass = async |pace, waiting| {
                 sleep(ms * 2).await;
-                Pace::pass(pace, process.unstarted()).await
+                Pace::pass(pace, process.unstarted() + waiting).await
             };
             let pass =
                 queue.admit((Caller::Outside, Kind::of_method(method)), pass, || false, Duration::default);
@@ -172,7 +174,12 @@ mod tests {
         let queue = CallQueue::new(&Pace::new(Caller::Outside));
         let call = |number| {
             let pass = in_batches(number, SHORT_WAIT * 2);
-            queue.admit((Caller::Object, Kind::default()), |_| pass, move || number < 100, Duration::default)
+            queue.admit(
+                (Caller::Object, Kind::default()),
+                |_, _| pass,
+                move || number < 100,
+                Duration::default,
+            )
         };
         let started = Vec::from_iter(join_all((0..120).map(call)).await.iter().map(Option::is_some));
         assert_eq!(started, [&[true; FIRST_BATCH][..], &[false; 100 - FIRST_BATCH], &[true; 20]].concat());
@@ -184,7 +191,7 @@ mod tests {
         for have_left in [true, false] {
             let call = |number| {
                 let pass = in_batches(number, SHORT_WAIT * 2);
-                queue.admit(outside(), |_| pass, move || have_left, Duration::default)
+                queue.admit(outside(), |_, _| pass, move || have_left, Duration::default)
             };
             let started = join_all((0..40).map(call)).await;
             assert_eq!(started.iter().any(Option::is_none), have_left);
@@ -197,7 +204,7 @@ mod tests {
             let (queue, start) = (CallQueue::new(&Pace::new(Caller::Outside)), Instant::now());
             let cpu_time = || start.elapsed().mul_f64(cpu_share);
             let call = |number| {
-                queue.admit(outside(), move |_| in_batches(number, LONGEST_WAIT * 2), || false, cpu_time)
+                queue.admit(outside(), move |_, _| in_batches(number, LONGEST_WAIT * 2), || false, cpu_time)
             };
             assert_eq!(join_all((0..=FIRST_BATCH).map(call)).await[FIRST_BATCH].is_some(), is_started);
         }
@@ -212,11 +219,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_call_from_an_object_waits_for_none_from_outside() {
         let (queue, start) = (CallQueue::new(&Pace::new(Caller::Outside)), Instant::now());
-        let from_outside = |_| queue.admit(outside(), |_| sleep(SHORT_WAIT), || false, Duration::default);
+        let from_outside = |_| queue.admit(outside(), |_, _| sleep(SHORT_WAIT), || false, Duration::default);
         let from_object = async {
             assert!(
                 queue
-                    .admit((Caller::Object, Kind::default()), |_| async {}, || false, Duration::default)
+                    .admit((Caller::Object, Kind::default()), |_, _| async {}, || false, Duration::default)
                     .await
                     .is_some()
             );

@@ -62,9 +62,7 @@ export default {
     }
     if (!CALLS[what]) return Response.json(await room()[what]());
     const ends = {};
-    // A handler's heap has no room for 10,000 stubs.
-    const stubs = Array.from({ length: what === "reads" ? Number(count) : 20 }, room);
-    const call = (_, i) => CALLS[what](stubs[i % stubs.length]).catch((error) => (refused++, error.overloaded ? "overloaded" : error.message));
+    const call = () => CALLS[what](room()).catch((error) => (refused++, error.overloaded ? "overloaded" : error.message));
     for (const end of await Promise.all(Array.from({ length: Number(count) }, call))) ends[end] = (ends[end] ?? 0) + 1;
     return Response.json(ends);
   },

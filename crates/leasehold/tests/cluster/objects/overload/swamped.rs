@@ -4,9 +4,11 @@ use tokio::task::JoinHandle;
 
 use super::*;
 
+const CODE: &str = include_str!("swamped.js");
+
 async fn room() -> (Fleet, App) {
     let fleet = Fleet::start_with(1, vec![Launch::default(); 2]).await;
-    let app = fleet.deploy(Script::new("room", include_str!("swamped.js")).object("ROOMS", "Room")).await;
+    let app = fleet.deploy(Script::new("room", CODE).object("ROOMS", "Room")).await;
     for node in 0..2 {
         app.via(node).get_when_served("/waiting").await;
     }
@@ -23,10 +25,11 @@ async fn until_waiting(app: &App, count: usize) {
 
 /// Each request waits with `each` calls.
 async fn wait_with(app: &App, what: &str, requests: usize, each: usize) -> Vec<JoinHandle<Reply>> {
-    let mut waiting = Vec::new();
+    let (mut waiting, before) = (Vec::new(), app.get_when_served("/waiting").await.json().as_u64().unwrap());
     for number in 0..requests {
+        app.via(number % 2).get_when_served("/waiting").await;
         waiting.push(send(app, number, &format!("/{what}/{each}")));
-        until_waiting(app, waiting.len() * each).await;
+        until_waiting(app, before as usize + waiting.len() * each).await;
     }
     waiting
 }
@@ -49,8 +52,13 @@ async fn long_polls_and_streams_do_not_keep_out_the_write_that_releases_them() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn past_the_limit_it_is_new_waiters_that_are_refused() {
-    let (_fleet, app) = room().await;
-    let waiting = wait_with(&app, "polls", 15, 2000).await;
+    let ((fleet, app), mut waiting) = (room().await, Vec::new());
+    // One function's handlers have no room in their heaps for so many calls.
+    for name in ["first", "second", "third"] {
+        let rooms = json!({"type": "durable_object_namespace", "name": "ROOMS", "class_name": "Room", "script_name": "room"});
+        let caller = fleet.deploy(Script::new(name, CODE).binding(rooms)).await;
+        waiting.extend(wait_with(&caller, "polls", 2, 5000).await);
+    }
     let late = send(&app, 0, "/polls/1000");
     let refused = eventually("the late ones wait or are refused", async || {
         let [waiting, refused] = [call(&app, "/waiting").await, call(&app.via(0), "/refused").await];
@@ -60,7 +68,7 @@ async fn past_the_limit_it_is_new_waiters_that_are_refused() {
     .await;
     assert!(refused >= 700, "{refused}");
     assert_eq!(call(&app, "/release").await, 31_000 - refused);
-    all_are_released(waiting, 2000).await;
+    all_are_released(waiting, 5000).await;
     assert_eq!(late.await.unwrap().json()["overloaded"], refused);
 }
 
