@@ -6,6 +6,7 @@ mod on_sale;
 mod one_event;
 mod registers;
 mod seat_ledger;
+mod socket;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,9 +14,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rand_distr::{Distribution, Zipf};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
-use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 pub use chat::Chat;
 pub use counters::Counters;
@@ -23,6 +21,7 @@ pub use on_sale::OnSale;
 pub use one_event::{EventFigures, EventTallies, OneEvent};
 pub use registers::Registers;
 
+use self::socket::open_socket;
 use crate::balancer::Request;
 use crate::fleet::Dependency;
 use crate::history::{Call, Entry, Key, Outcome, Seen};
@@ -108,15 +107,6 @@ fn zipf(count: u64, skew: f64) -> u64 {
 fn request_for(session: &Session, object: ObjectNumber, path: String, body: Option<String>) -> Request {
     let host = &session.hosts[object as usize % session.hosts.len()];
     Request { body: body.map(Into::into), ..Request::get(host, path) }
-}
-
-async fn open_socket(session: &Session, request: &Request) -> anyhow::Result<WebSocketStream<TcpStream>> {
-    let stream = TcpStream::connect(session.node_for(&request.host).address).await?;
-    stream.set_nodelay(true)?;
-    let url = format!("ws://{}{}", request.host.to_str()?, request.path);
-    // The usual buffer would take 2.5 GB for 20,000 sockets.
-    let config = WebSocketConfig::default().read_buffer_size(4096);
-    Ok(tokio_tungstenite::client_async_with_config(url, stream, Some(config)).await?.0)
 }
 
 async fn read<T: DeserializeOwned>(

@@ -11,7 +11,7 @@ use leasehold_check::{Options, Pace, Summary, apps};
 use serde::{Deserialize, Serialize};
 
 use super::many_tenants::{NODE_CORES, ramp_up, start_cluster};
-use super::peak::{SECONDS, WARM_UP_SECONDS};
+use super::peak::SECONDS;
 use super::rig::Contender;
 use super::table::Figure;
 
@@ -20,6 +20,8 @@ const FULL_RATE: f64 = 52_200.0;
 const FULL_CROWD: f64 = 1e6;
 /// The fleet that the full size is meant for.
 const FULL_NODES: f64 = 30.0;
+/// The crowd arrives in the first five sixths of it, at 444 a second for each node.
+const WARM_UP_SECONDS: u64 = 90;
 /// For the clients to start.
 const NOTICE_SECONDS: u64 = 3;
 
@@ -107,7 +109,7 @@ impl Client {
 pub async fn client(orders: &str) -> Result<()> {
     let Client { nodes, host, rate, waiting, warm_up, share } = serde_json::from_str(orders)?;
     let mut event = OneEvent::new(share)?;
-    (event.waiting, event.join_seconds) = (waiting, warm_up as u32 * 2 / 3);
+    (event.waiting, event.join_seconds) = (waiting, warm_up as u32 * 5 / 6);
     let options =
         Options { patience: Duration::from_secs(15), ..Options::new(nodes, vec![host], Pace::Rate(1.0)) };
     sleep_until(share.start_at.unwrap_or_default()).await;

@@ -21,7 +21,7 @@ use crate::balancer::Request;
 use crate::history::{Breach, Micros};
 use crate::session::{LONG_TIMEOUT, Session};
 use crate::summary::grown;
-use crate::workload::open_socket;
+use crate::workload::socket::open_one_of_many;
 
 /// On average, as in the shop's page.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
@@ -121,7 +121,7 @@ impl Crowd {
     async fn attend(&self, person: usize) -> Result<()> {
         let request = self.get(person, "wait");
         // On the heap, so that the handshake's state isn't kept for as long as the person waits.
-        let mut socket = Box::pin(timeout(LONG_TIMEOUT, open_socket(&self.session, &request))).await??;
+        let mut socket = Box::pin(timeout(LONG_TIMEOUT, open_one_of_many(&self.session, &request))).await??;
         loop {
             let text = match socket.next().await.transpose()? {
                 Some(Message::Text(text)) => text,
