@@ -115,6 +115,7 @@ pub async fn client(orders: &str) -> Result<()> {
     sleep_until(share.start_at.unwrap_or_default()).await;
     let load = ramp_up(options, event, rate * share.fraction, &(warm_up..share.seconds as usize)).await?;
     load.run_until(Duration::from_secs(share.seconds.into())).await;
+    eprintln!("    client {} is auditing", share.index);
     println!("{}", serde_json::to_string(&load.finish().await?.summary)?);
     Ok(())
 }

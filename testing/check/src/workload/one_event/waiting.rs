@@ -3,6 +3,7 @@
 //! They have threads of their own. An update wakes them all at once, and on the requests' threads that would be timed as slow writes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -39,6 +40,8 @@ struct Crowd {
     session: Arc<Session>,
     buyers: Buyers,
     lines: Mutex<Lines>,
+    /// From then on nobody comes or comes back. A crowd that can't get in would otherwise shut out the audit too.
+    is_counted: AtomicBool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -61,7 +64,12 @@ impl Waiting {
         let first = session.now();
         let arrivals = (0..people).map(|person| first + over.as_micros() as Micros * person / people);
         let lines = Mutex::new(Lines::new(schedule, terms.rooms, arrivals));
-        let crowd = Arc::new(Crowd { session: session.clone(), buyers: buyers.clone(), lines });
+        let crowd = Arc::new(Crowd {
+            session: session.clone(),
+            buyers: buyers.clone(),
+            lines,
+            is_counted: false.into(),
+        });
 
         let threads =
             tokio::runtime::Builder::new_multi_thread().thread_name("waiting").enable_all().build()?;
@@ -74,12 +82,13 @@ impl Waiting {
 
     /// Gives the updates that were due during the load as long to arrive as a request has, and then counts them.
     pub async fn settle(&self, sightings: &mut Sightings) {
-        let Crowd { session, lines, .. } = &*self.crowd;
+        let Crowd { session, lines, is_counted, .. } = &*self.crowd;
         let (end, began) = ((session.summary.lock().length_seconds * 1e6) as Micros, Instant::now());
         let is_worth_it = || session.summary.lock().is_correct() && began.elapsed() < session.patience;
         while is_worth_it() && !lines.lock().have_heard_until(end) {
             sleep(LOOKING_EVERY).await;
         }
+        is_counted.store(true, Relaxed);
         let tallies = lines.lock().tallies(end);
         for (second, tallies) in tallies.iter().enumerate() {
             grown(&mut session.summary.lock().seconds, second).event.merge(tallies);
@@ -110,7 +119,9 @@ impl Crowd {
     async fn wait(self: Arc<Self>, person: usize) {
         let arrives = self.lines.lock().people[person].arrives;
         sleep(Duration::from_micros(arrives.saturating_sub(self.session.now()))).await;
-        while let Err(error) = self.attend(person).await {
+        while !self.is_counted.load(Relaxed)
+            && let Err(error) = self.attend(person).await
+        {
             self.lines.lock().hang_up(person);
             self.session.summary.lock().add_errors(format!("waiting: {error}"), 1);
             sleep(REOPEN_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
