@@ -1,3 +1,93 @@
 # One event
 
+The largest real sales fall on one show, and the main job, spread over hundreds of shops, hides that. The target is 2,000 saved writes a second at p99 100 ms on at most
+32 busy objects, beside 50,000 polls a second that are at most 1 s old, and a million sockets updated within 2 s.
+
+## The example
+
+`examples/tickets/big-sale` is a second project that imports the shop. **It could not be the same project.** With `cache` on, Cloudflare keeps a 200 that has no `Cache-Control`
+for two hours, so every answer of the main job would have needed a header and a look-up. Caching only an inner entrypoint avoids that, but then every poll runs the outer one in workerd.
+The shop's own code changed in one place: its `catch` block became `failure.js`. The main job uploads none of the rest.
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| A poll that misses the cache joins the board's *next* count of the blocks | A count kept from the last alarm, or in a module's variable | `max-age` is in whole seconds, so the cache uses up the whole allowance. Any age beneath it would add to that |
+| The board asks the blocks | Blocks tell the board | A write would wait for, or load, an object that all share |
+| One text for a room, with the last admitted place | A position for each socket | Nothing is computed or saved for each, and the platform can gather the sends |
+| Updates are numbered by the clock, and a busy room skips | The board waits for every room | One slow room would delay all, and a late alarm would hide its own lateness |
+| Each room saves its own count of frames | Only the board's number | A skip must be told from a lost frame. It also puts every broadcast behind the gate |
+| A signed pass | Asking the room at each write | A room is busy for as long as it broadcasts |
+
+One block that doesn't answer fails every poll and update, since the example would rather say nothing than something old. Through a node's death on loopback that lasted about 3.4 s.
+
+It ran under checked load on `wrangler dev` 4.177, and on stock workerd without the `cache` line, which workerd's own reader of projects refuses. It has not been deployed to Cloudflare.
+
+## The checker
+
+- **An old poll needs no new rule.** An answer that may be a second old stands for a read that began a second earlier. It is recorded so, and the check of linearizability does the rest.
+  Of the polls that saw the same thing, only the last to ask and the first to be told can be wrong, so a block gets one read for each version, and a poll costs 16 bytes.
+- **Clients share the blocks and need no common clock for it.** They take turns at the numbers of carts and seats. Each reads the whole ledgers, and answers for the entries of its own carts.
+  It judges a poll by what it had heard itself, so with 63 clients an age may be too low by the 30 ms between two of its writes. Only updates' times depend on clocks.
+- **People are owed every update from their arrival on,** socket or no socket. Otherwise a cluster that refused half of the crowd would look quicker.
+- **Not exercised:** buyers don't pass through the waiting room, since the tool signs their passes, and they read no seat maps. People send no heartbeats, and don't leave when their turn comes.
+  A socket that stays open and only falls silent counts as "never heard", not as a violation.
+
+Nine tests give it broken histories, and one a shop whose counts lag and whose rooms drop frames.
+
+### The tool is not the limit
+
+Against a server that answers from memory, on a busy machine, for 30 s each:
+
+| Load | Cores | CPU | Memory | Sent late |
+| --- | --- | --- | --- | --- |
+| 10,000 polls a second | 1 | 39 µs each | 21 MB | 0.1% |
+| 50,000 polls a second | 3 | 40 µs each | 64 MB | 1.5% |
+| 16,000 people | 1 | At most 15 µs a frame, joining included | 107 MB | |
+| 16,000 people and 830 polls a second, as one client of the fleet | 1 | 20% of the core | 110 MB | 0.2% |
+
+In the last, the median update's last receiver heard after 106 ms, and the server's own loop took about 100. Four things would have made the tool the limit. I foresaw three.
+
+- Polls that hang would take the writes' connections, and their retries would multiply the load. They have their own, and one attempt.
+- An update wakes 16,000 tasks at once, which would be timed as slow writes. People have threads of their own.
+- On loopback all clients share 28,232 ports for a node, which is to hold 33,333 people. Each socket comes from an address of its own.
+- People who had been refused kept coming back during the audit. Both runs with 100,000 below were cut off unfinished, and I take this for the cause. They now stop once they have been counted.
+  After that, one node of 2 cores that collapsed under 24,000 people and 1,740 requests a second gave its figures 38 s after the load's end.
+
+## Baseline
+
+`cargo xtask bench one-event --short`: three nodes of 4 cores on an otherwise idle machine, MinIO on 4 more, and 20 s after 30 s of warm-up. **Each column is one run.** No answer was wrong.
+"Before" is 081535b5, which ignores `cache`. "Cache" adds "Keep a function's answers in front of it, with Wrangler's cache setting". Neither gathers broadcasts.
+Three nodes' part of the full size is 200 writes, 5,000 polls and 100,000 people.
+
+| | No people: before | Cache | A fifth of everything: before\* | Cache\* |
+| --- | --- | --- | --- | --- |
+| Saved writes a second | 203 | 209 | 43 | 41 |
+| Write p50/p99, ms | 18/47 | 10/24 | 37/**893** | 623/**9,175** |
+| Polls answered; failed, a second | 5,002; 0 | 5,001; 0 | 1,001; 0 | 747; **248** |
+| Poll p50/p99, ms | 25/68 | 0.33/6.8 | 49/1,065 | 53/never |
+| Oldest poll, ms | 0 | 991 | 0 | 983 |
+| People | | | 20,000 | 20,000 |
+| Last receiver of the median; worst update, ms | | | 762; 1,163 | 1,229; **6,619** |
+| Cores that the nodes used | 4.85 | 1.38 | 5.02 | 3.44 |
+| MB a node | 449 | 323 | 2,161 | 2,174 |
+
+\*In these two runs of a minute, the machine's CPUs waited 133 and 48 s for their host, against 0.2 s in the others. Trust their tails little.
+
+- **Writes and polls alone meet their part of the target,** even with no cache. But then every poll goes to the one board, which won't serve ten times as many.
+- **People are what misses.** At a fifth of their number, writes miss by nine times and more with over half of the cores idle. Guess: rooms share processes, and so threads, with blocks and carts,
+  and a write waits out a broadcast. With the cache there is less load, so the shop may be spread less, which would explain why it is worse. Neither guess was tested.
+- A socket took about 270 KB.
+- **With all 100,000 people there are no figures.** Neither build had finished 80 s after the load's end, and the machine had averaged 15 busy cores.
+
 ## The fleet
+
+This is arithmetic, from a limit of 20,000 open files and the costs above. It has been rehearsed only on loopback: three nodes, three clients and 6,000 people, with one node killed.
+
+| Role | Machines | Why |
+| --- | --- | --- |
+| Node | 30 of 4 cores and 16 GB | A node holds 42,000 of one tenant's connections, so 24 is the least, with no room for polls or a loss. At 33,333, sockets of 270 KB take 9 GB. An update every 2 s at 236 µs a frame takes 118 of the 120 cores, so it needs gathered broadcasts |
+| Client | 63 of 1 core | Open files alone set this: 16,000 people each, and 4,000 files for requests. Each uses about 530 ports for a node, and under 200 MB. With a higher limit, 8 of 4 cores would do |
+| Store | 2 of 4 cores | 2,000 writes a second, after 13,000 joins a second that are each saved |
+| Control, coordinator | 1 and 3, of 2 cores | |
+
+That is 99 machines and 199 cores. Clients whose network costs them CPU should have 2 cores, which makes 262. A million joins take 75 s at 444 a second for each node, so measure from second 90.
