@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// A load that is this many times its usual is a surge. A node at ease has room for less.
 pub const SURGE: f32 = 1.5;
+/// A queue that lasts this long is standing, and is no burst that is about to clear.
+pub const STANDING: Duration = Duration::from_millis(100);
 /// A rate takes about this long to become usual, which is about what it takes to spread a group and see the result.
 const HABIT: Duration = Duration::from_secs(4);
 

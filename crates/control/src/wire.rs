@@ -159,7 +159,7 @@ pub struct Renewal {
     pub owners_lengths: BTreeMap<Incarnation, Slot>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shared_lengths: BTreeMap<u64, Slot>,
-    /// Sent once a second, or four times while a crowd is arriving.
+    /// Sent once a second, and sooner when a crowd arrives or a queue forms.
     pub load: Option<Load>,
 }
 
@@ -251,9 +251,15 @@ pub struct Measured {
     pub memory_budget_mb: f32,
     /// Of the node's own process.
     pub own_cpu: f32,
-    /// As it stands when the report is made. A node of 0.5.0 has none.
+    /// For cores, as it stands when the report is made. A node of 0.5.0 has none.
     #[serde(default)]
     pub delay: leasehold_model::Delay,
+    /// About what starting processes took. The other figures leave that out.
+    #[serde(default)]
+    pub starting_cpu: f32,
+    /// Nodes that run on the same processors have the same.
+    #[serde(default)]
+    pub processors: Option<u64>,
     /// Of the processes that host no objects.
     pub stateless_cpu: f32,
     /// By the group of each process's tenant.
@@ -270,11 +276,19 @@ pub struct GroupUse {
     pub cpu: f32,
     /// Of all its processes.
     pub memory_mb: f32,
+    /// How long a call waits at the most delayed of those that host objects, beyond the wait for cores.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub wait: Duration,
 }
 
 impl Measured {
     pub fn used(&self) -> f32 {
         self.own_cpu + self.stateless_cpu + self.groups.values().map(|group| group.cpu).sum::<f32>()
+    }
+
+    /// For cores and then for a process, of the objects that wait longest.
+    pub fn longest_wait(&self) -> Duration {
+        self.delay.wait() + self.groups.values().map(|group| group.wait).max().unwrap_or_default()
     }
 }
 
@@ -290,6 +304,9 @@ pub struct Grant {
     pub try_every_peer: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub anchors: Option<Anchors>,
+    /// The nodes of its region that have lately lagged, and so are the last choice as scribes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lagging: Vec<Incarnation>,
 }
 
 /// Where an owner left its shards, and the epochs at which it held them.

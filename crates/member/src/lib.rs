@@ -143,6 +143,8 @@ struct Shared {
     peers: Peers,
     /// What the storage was last told of scribes.
     advised: Mutex<Option<ScribeReport>>,
+    /// By the leader's last grant.
+    lagging_peers: watch::Sender<Vec<Incarnation>>,
     unreachable_peers: watch::Sender<Vec<Incarnation>>,
     defects: watch::Sender<BTreeSet<Defect>>,
     is_hurried: AtomicBool,
@@ -199,6 +201,7 @@ impl Member {
             pauses: PauseCounter::default(),
             peers: Peers::default(),
             advised: Mutex::default(),
+            lagging_peers: watch::Sender::default(),
             unreachable_peers: watch::Sender::default(),
             defects: watch::Sender::default(),
             is_hurried: AtomicBool::new(false),

@@ -15,7 +15,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_control::{
-    LEASE,
+    LEASE, Measured,
     timing::RENEW_EVERY,
     watch::update,
     wire::{Defect, Intent, Load, Renewal, Reply, Request, Usage},
@@ -60,7 +60,8 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
         }
         let sent = env.now();
         let (health, defect) = (storage.health(), defects.borrow().first().copied());
-        let load_is_due = std::mem::take(&mut has_news) || sent - load_taken >= REPORT_EVERY;
+        let load_is_due =
+            std::mem::take(&mut has_news) || shared.has_told_of_queue() || sent - load_taken >= REPORT_EVERY;
         let mut renewal = || Renewal {
             node,
             intent: if surrendered { Intent::Surrender } else { *wish.borrow() },
@@ -109,6 +110,10 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
                     has_news = true;
                     break;
                 }
+                () = shared.until_queue_is_news(workload), if !is_deaf => {
+                    has_news = true;
+                    break;
+                }
             };
             let Ok(reply) = reply else { continue };
             last_answer = env.now();
@@ -127,6 +132,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
                         shared.awaited.send_modify(|it| it.extend(env.lease_now(), grant.catalog, until));
                     }
                     shared.expect_to_inherit(grant.inheriting);
+                    update(&shared.lagging_peers, grant.lagging);
                     if grant.try_every_peer {
                         shared.try_every_peer();
                     }
@@ -159,7 +165,8 @@ fn take_load(shared: &Shared, node: Incarnation, storage: &Storage, usage: Usage
     for (shard, rate) in hot.drain(hot.len().min(HOT_SHARDS)..) {
         *groups.entry(shard.group()).or_default() += rate;
     }
-    Load { hot, groups, open, requests: shared.take_requests(), usage }
+    let wait = usage.measured.as_ref().map(Measured::longest_wait).unwrap_or_default();
+    Load { hot, groups, open, requests: shared.take_requests(wait), usage }
 }
 
 impl Shared {

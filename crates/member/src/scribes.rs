@@ -1,5 +1,5 @@
-//! Which nodes are scribes. Every node works that out from the map, and so picks as its neighbours
-//! do. If they differ for a while, that costs only puts.
+//! Which nodes are scribes. Every node works that out from the map and the leader's list of those that lag, and so
+//! picks as its neighbours do. If they differ for a while, that costs only puts.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -29,7 +29,12 @@ fn neighbours<'a>(map: &'a Map, of: &'a Node) -> impl Iterator<Item = &'a Arc<No
     })
 }
 
-fn scribes_for(map: &Map, owner: &Node, fewest_nodes: usize) -> Vec<(Incarnation, Address)> {
+fn scribes_for(
+    map: &Map,
+    owner: &Node,
+    fewest_nodes: usize,
+    lagging: &[Incarnation],
+) -> Vec<(Incarnation, Address)> {
     let mut nodes = Vec::from_iter(neighbours(map, owner));
     if nodes.len() < fewest_nodes {
         return Vec::new();
@@ -40,21 +45,28 @@ fn scribes_for(map: &Map, owner: &Node, fewest_nodes: usize) -> Vec<(Incarnation
     // Among equals, placement gives shards to the first, so these are the likeliest to be idle.
     nodes.reverse();
     let turns = nodes.iter().skip(2 * pair).take(2).chain(nodes.iter().skip(2 * pairs));
-    turns.take(CANDIDATES).map(|node| (node.incarnation, node.address.clone())).collect()
+    let mut turns = Vec::from_iter(turns);
+    turns.sort_by_key(|node| lagging.contains(&node.incarnation));
+    turns.iter().take(CANDIDATES).map(|node| (node.incarnation, node.address.clone())).collect()
 }
 
 /// Passes each map on to the storage.
 pub(super) async fn run(shared: Arc<Shared>, transport: Arc<dyn Transport>) {
     let fewest_nodes = shared.config.storage.scribes_from;
-    let mut views = shared.view.subscribe();
-    while views.changed().await.is_ok() {
-        let view = views.borrow_and_update().clone();
+    let (mut views, mut lagging) = (shared.view.subscribe(), shared.lagging_peers.subscribe());
+    loop {
+        tokio::select! {
+            biased;
+            _ = views.changed() => {}
+            _ = lagging.changed() => {}
+        }
+        let (view, lagging) = (views.borrow_and_update().clone(), lagging.borrow_and_update().clone());
         let (map, Some((node, storage))) = (&view.map, view.local.clone()) else { continue };
         let me = &map.nodes[&node];
         storage.allow_format(map.format());
         if map.format() >= Format::V0_3 {
             let nodes = map.nodes.keys().copied().collect();
-            storage.advise(transport.clone(), scribes_for(map, me, fewest_nodes), nodes);
+            storage.advise(transport.clone(), scribes_for(map, me, fewest_nodes, &lagging), nodes);
         }
         let wants_scribes = neighbours(map, me).count() >= fewest_nodes;
         let in_use = Vec::new();

@@ -1,6 +1,9 @@
 //! What a member asks of the node that it serves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -18,6 +21,11 @@ pub trait Workload: Send + Sync + 'static {
     /// Called every second or two, for placement.
     fn usage(&self) -> Usage {
         Usage::default()
+    }
+
+    /// Ends when some of its objects wait longer than this for cores and processes.
+    fn until_objects_wait(&self, _over: Duration) -> BoxFuture<'_, ()> {
+        std::future::pending().boxed()
     }
 
     /// Runs first when shards are recalled, for as long as it likes. It is dropped if the node comes to be in a hurry.

@@ -14,6 +14,10 @@ pub struct ProcessUse {
     pub hosts_objects: bool,
     /// Since the reading before.
     pub cpu: Duration,
+    /// What its start is taken to have cost, if that was since then.
+    pub starting_cpu: Duration,
+    /// How long work waits for it, beyond the wait for cores.
+    pub wait: Duration,
     pub memory_bytes: u64,
 }
 
@@ -31,8 +35,8 @@ impl Meter {
         self.runtimes.pool.launcher.options.memory_budget_bytes
     }
 
-    pub fn delay(&self) -> Delay {
-        self.runtimes.delay()
+    pub fn core_delay(&self) -> Delay {
+        self.runtimes.core_delay()
     }
 
     /// It makes two system calls for each process.
@@ -48,6 +52,8 @@ impl Meter {
                 tenant: life.version.tenant,
                 hosts_objects: life.hosts_objects(),
                 cpu: cpu.saturating_sub(counted),
+                starting_cpu: if before.contains_key(&life.id) { Duration::ZERO } else { START },
+                wait: self.runtimes.wait_beyond_cores(life.id),
                 memory_bytes: life.memory_bytes.load(Relaxed),
             }
         });

@@ -8,9 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketUrl, Buckets, identity::enter_by};
-use leasehold_control::{Measured, Status, Usage};
+use leasehold_control::{Measured, Status};
 use leasehold_coordinator::{Coordinator, CoordinatorConfig};
-use leasehold_member::{Member, Miss, NodeConfig, Owner, RouteError, Workload};
+use leasehold_member::{Member, Miss, NodeConfig, Owner, RouteError};
 use leasehold_model::{
     Address, CallError, Env, Format, GroupId, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId,
     Transport,
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use crate::{
     CutKind, ProcessId, Side, Sim, Weather,
     dice::{Dice, Stream},
+    gauge::Gauge,
     history::History,
     host::{Answer, Call, Failed, Host, Outcome},
     machine::{SimMachine, true_wall_ms},
@@ -103,7 +104,7 @@ pub struct Cluster {
     deploys_dice: Dice,
     objects: Arc<[(ShardId, ObjectKey)]>,
     processes: Mutex<BTreeMap<ProcessId, Running>>,
-    measured: Readings,
+    gauges: Mutex<BTreeMap<ProcessId, Gauge>>,
     /// The last node in each seat, whose note is on that seat's disk.
     disks: Mutex<BTreeMap<usize, Buckets>>,
     /// By default each node starts on an empty one.
@@ -138,7 +139,7 @@ impl Cluster {
             clients_dice: sim.stream(Stream::Clients),
             deploys_dice: sim.stream(Stream::Deploys),
             processes: Mutex::default(),
-            measured: Readings::default(),
+            gauges: Mutex::default(),
             disks: Mutex::default(),
             keeps_disks: Mutex::default(),
             reads: Mutex::new(if shape.starts_old { Format::V0_3 } else { Format::NEWEST }),
@@ -229,7 +230,8 @@ impl Cluster {
             running: Arc::default(),
             env,
         };
-        let (member, gauge) = (host.member.clone(), Gauge { readings: self.measured.clone(), process });
+        let (member, gauge) = (host.member.clone(), Gauge::new(self.sim.clone()));
+        self.gauges.lock().insert(process, gauge.clone());
         let last = self.disks.lock().insert(seat, buckets.clone()).filter(|_| *self.keeps_disks.lock());
         match last.and_then(|last| last.note()) {
             Some(note) => host.env.spawn(async move {
@@ -288,7 +290,12 @@ impl Cluster {
 
     /// What the node reports of its CPU from now on. By default it measures nothing.
     pub fn set_measured(&self, node: ProcessId, measured: Measured) {
-        self.measured.lock().insert(node, measured);
+        self.gauges.lock()[&node].measured.send_replace(Some(measured));
+    }
+
+    /// For how long the node's objects keep it from releasing shards.
+    pub fn set_time_to_rest(&self, node: ProcessId, time: Duration) {
+        *self.gauges.lock()[&node].time_to_rest.lock() = time;
     }
 
     pub fn wall_ms(&self) -> u64 {
@@ -423,19 +430,6 @@ fn address(process: ProcessId) -> Address {
 
 fn process_at(address: &Address) -> ProcessId {
     ProcessId(address.0.parse().expect("an address is a process number"))
-}
-
-type Readings = Arc<Mutex<BTreeMap<ProcessId, Measured>>>;
-
-struct Gauge {
-    readings: Readings,
-    process: ProcessId,
-}
-
-impl Workload for Gauge {
-    fn usage(&self) -> Usage {
-        Usage { measured: self.readings.lock().get(&self.process).cloned(), ..Usage::default() }
-    }
 }
 
 struct Socket {

@@ -21,6 +21,7 @@ mod dice;
 mod effort;
 mod executor;
 mod faults;
+mod gauge;
 mod handover;
 mod history;
 mod host;

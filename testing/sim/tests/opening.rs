@@ -1,11 +1,12 @@
 //! A sale opens on 100 nodes of 4 cores. Members, the leader, hand-overs and a sample of checked calls are real, and
 //! the crowd's CPU is a model: an owner answers what it has the cores for, and its report shows no more than that.
+//! What it can't answer queues up, and shows in its delay a tenth of a second later.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use leasehold_control::{GroupUse, Measured};
 use leasehold_model::{
-    FunctionId, GroupId,
+    Delay, FunctionId, GroupId,
     catalog::{Edit, Function, Sale, Tenant, Transaction},
 };
 use leasehold_sim::{Clients, Cluster, ProcessId, Shape, Sim};
@@ -19,6 +20,10 @@ const OTHERS_CORES: f32 = 1.2;
 const HANDLER: f32 = 0.001;
 const OWNER: f32 = 0.001_5;
 const CROWD: f32 = 10_000.0;
+/// Past this many seconds, calls wait in their callers, where no probe meets them.
+const LONGEST_WAIT: f32 = 0.05;
+/// What a swamped owner needed to hand shards over on 100 machines, when it had to wait for its objects to rest.
+const TIME_TO_REST: Duration = Duration::from_millis(2400);
 const STEP: Duration = Duration::from_millis(50);
 
 struct Scene {
@@ -28,6 +33,10 @@ struct Scene {
     cost: f32,
     /// The parts of a request and of an answer that each node has yet to count.
     owed: [f32; 2],
+    /// The seconds of work in each node's queue, and what they were one and two steps ago.
+    queues: BTreeMap<ProcessId, [f32; 3]>,
+    /// Nodes of 0.5.0 don't.
+    tells_delay: bool,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +46,8 @@ struct Course {
     /// The share of the crowd that did, times the seconds.
     shortfall: f32,
     width: usize,
+    /// When nine in ten of those nodes had shards.
+    heirs_at: f32,
 }
 
 impl Scene {
@@ -49,7 +60,7 @@ impl Scene {
     }
 
     async fn run(&mut self, seconds: f32, rate_at: impl Fn(f32) -> f32) -> Course {
-        let mut course = Course::default();
+        let (mut course, mut widths) = (Course::default(), Vec::new());
         for step in 0..(seconds / STEP.as_secs_f32()) as u32 {
             let (at, nodes, shares) = ((STEP * step).as_secs_f32(), self.cluster.nodes(), self.shares());
             let (rate, each) = (rate_at(at), rate_at(at) / nodes.len() as f32);
@@ -59,10 +70,15 @@ impl Scene {
                 let asked = share * rate * self.cost;
                 let cpu = asked.min(0.97 * CORES - stateless_cpu);
                 served += if cpu < asked { share * cpu / asked } else { share };
-                let groups = [(GroupId(0), GroupUse { processes: 1, cpu, memory_mb: 0.0 })].into();
+                let queue = self.queues.entry(*node).or_default();
+                let growth = (asked / (0.97 * CORES - stateless_cpu) - 1.0) * STEP.as_secs_f32();
+                *queue = [(queue[0] + growth).clamp(0.0, LONGEST_WAIT), queue[0], queue[1]];
+                let wait = Duration::from_secs_f32(if self.tells_delay { queue[2] } else { 0.0 });
+                let groups = [(GroupId(0), GroupUse { processes: 1, cpu, ..GroupUse::default() })].into();
                 let measured = Measured {
                     cores: CORES,
                     memory_budget_mb: 8192.0,
+                    delay: Delay { micros: wait.as_micros() as u32, is_high: wait > Delay::TARGET },
                     stateless_cpu,
                     groups,
                     ..Measured::default()
@@ -80,9 +96,15 @@ impl Scene {
                 course.shortfall += (1.0 - served) * rate / CROWD * STEP.as_secs_f32();
             }
             course.width = shares.len();
+            widths.push((at, course.width));
             self.cluster.sim.sleep(STEP).await;
         }
+        course.heirs_at = widths.iter().find(|(_, width)| 10 * width >= 9 * course.width).unwrap().0;
         course
+    }
+
+    fn make_moves_dear(&self) {
+        self.cluster.nodes().into_iter().for_each(|node| self.cluster.set_time_to_rest(node, TIME_TO_REST));
     }
 
     /// The crowd takes `ramp` seconds to arrive, and then stays for eight.
@@ -110,8 +132,8 @@ fn play<F: Future<Output = ()> + Send>(seed: u64, story: impl FnOnce(Scene) -> F
     let run = async move |sim: Sim| {
         let shape = Shape { nodes: NODES, objects: OBJECTS, group_width: 1, ..Shape::default() };
         let cluster = Cluster::start(sim, shape).await;
-        let mut scene =
-            Scene { clients: Clients::start(&cluster, 400, 170), cluster, cost: OWNER, owed: [0.0; 2] };
+        let (clients, queues) = (Clients::start(&cluster, 400, 170), BTreeMap::new());
+        let mut scene = Scene { clients, cluster, cost: OWNER, owed: [0.0; 2], queues, tells_delay: true };
         scene.run(4.0 + 0.3 * seed as f32, |_| 0.0).await;
         story(scene).await;
     };
@@ -125,6 +147,31 @@ fn a_crowd_that_comes_in_a_second_has_its_nodes_within_two() {
             let course = scene.open(crowd, 1.0).await;
             assert!(course.short_until <= 2.0 && widths.contains(&course.width), "{course:?}");
             assert_eq!(scene.clients.failures(), 0);
+        });
+    }
+}
+
+#[test]
+fn an_owner_with_a_queue_has_its_heirs_before_the_crowd_has_all_come() {
+    for seed in 0..3 {
+        play(seed, async |mut scene| {
+            let course = scene.open(CROWD, 1.0).await;
+            assert!(course.heirs_at.max(course.short_until) < 1.0, "{course:?}");
+        });
+    }
+}
+
+/// A second step would cost as much again.
+#[test]
+fn where_moves_are_dear_the_first_is_enough_with_or_without_word_of_the_queue() {
+    for (seed, crowd, tells_delay) in
+        [(0, CROWD, true), (1, CROWD / 4.0, true), (2, 4.0 * CROWD, true), (3, CROWD, false)]
+    {
+        play(seed, async move |mut scene| {
+            scene.make_moves_dear();
+            scene.tells_delay = tells_delay;
+            let course = scene.open(crowd, 1.0).await;
+            assert!(course.short_until <= 2.0 + TIME_TO_REST.as_secs_f32(), "{course:?}");
         });
     }
 }

@@ -133,10 +133,10 @@ impl Leader {
             catalog: self.state.catalog_version,
             try_every_peer: self.cuts.must_try_every_peer(node, &self.state.map),
             anchors: None,
+            lagging: self.lagging_beside(node),
         };
         if let Some(load) = load {
-            self.weights.report(now, &self.state.map, node, &load);
-            self.usages.report(now, node, &load);
+            self.note_load(now, node, &load);
         }
         if intent == Intent::Drain && self.state.map.standing(node) != Some(Standing::Draining) {
             self.stand(node, Standing::Draining);
@@ -221,6 +221,7 @@ impl Leader {
         self.hold_off_on_return(now, node);
         self.leases.remove(&node);
         self.usages.forget(node);
+        self.delays.forget(node);
         self.weights.forget(node);
         self.expired.insert(node);
         self.record(Change::Stand(node, Standing::Expired));

@@ -45,7 +45,7 @@ use self::{
     format::Upgrade,
     health::{Crawlers, Cuts, HoldOffs, Patience},
     leases::Lease,
-    placement::{Balancer, Usages, Weights},
+    placement::{Balancer, Delays, Usages, Weights},
 };
 pub(crate) use self::{
     buckets::STEADY,
@@ -106,6 +106,7 @@ pub(crate) struct Leader {
     has_better_owner: bool,
     weights: Weights,
     usages: Usages,
+    delays: Delays,
     balancer: Balancer,
     /// The fewest nodes that each group is kept on.
     group_width: usize,
@@ -157,6 +158,7 @@ impl Leader {
             has_better_owner: false,
             weights: Weights::default(),
             usages: Usages::default(),
+            delays: Delays::default(),
             balancer: Balancer::default(),
             group_width: 1,
             promised_tenants: BTreeMap::new(),

@@ -5,7 +5,12 @@
 
 use std::time::Duration;
 
-use leasehold_control::{EXPIRY, Span, Standing, state::Change, timing::SUSPICION, wire::Handover};
+use leasehold_control::{
+    EXPIRY, Span, Standing,
+    state::Change,
+    timing::SUSPICION,
+    wire::{Handover, Load},
+};
 use leasehold_model::{Epoch, Format, Incarnation, Tick};
 
 use super::{
@@ -26,6 +31,9 @@ const BURST_LIMIT: u32 = 10;
 const LINGER: Duration = Duration::from_millis(400);
 /// A move of shards that keep fewer cores busy doesn't show in any report.
 const SLIGHT: f32 = 0.005;
+
+/// How many nodes a grant names as lagging.
+const MOST_NAMED: usize = 32;
 
 /// When placement may run.
 pub(super) struct Schedule {
@@ -96,6 +104,22 @@ impl Leader {
     /// The time of day matters only to announced sales.
     pub fn set_wall_clock(&mut self, wall_ms: u64) {
         self.schedule.wall_ms = wall_ms;
+    }
+
+    pub(super) fn note_load(&mut self, now: Tick, node: Incarnation, load: &Load) {
+        if let Some(measured) = &load.usage.measured {
+            self.delays.report(now, node, measured);
+        }
+        self.usages.report(now, node, load);
+        if self.weights.report(now, &self.state.map, node, load, &self.delays) {
+            self.schedule.hurry();
+        }
+    }
+
+    /// Scribes are chosen from the last nodes, so those come first.
+    pub(super) fn lagging_beside(&self, node: Incarnation) -> Vec<Incarnation> {
+        let region = |node: &Incarnation| self.state.map.nodes.get(node).map(|it| &it.region);
+        self.delays.lagged().rev().filter(|other| region(other) == region(&node)).take(MOST_NAMED).collect()
     }
 
     /// An expired node's releases are left to its settling, which finds them in its log.
@@ -185,10 +209,9 @@ impl Leader {
         let is_fit = |node| self.leases[&node].is_responsive(now);
         let is_last_resort =
             |node| self.verdict(now, node) != Verdict::Well || self.log_bucket_is_down(now, node);
-        let (map, weights, usages, group_width) =
-            (&self.state.map, &self.weights, &self.usages, self.group_width);
+        let (map, weights, usages, delays) = (&self.state.map, &self.weights, &self.usages, &self.delays);
         Fleet::new(
-            Facts { now, map, weights, usages, group_width },
+            Facts { now, map, weights, usages, delays, group_width: self.group_width },
             is_fit,
             is_last_resort,
             self.unreached_newcomers(now),
@@ -259,11 +282,11 @@ impl Leader {
         let Schedule { settling, loads_known, .. } = &self.schedule;
         let is_early =
             !self.unreached_newcomers(now).is_empty() && now < settling.began + SETTLE * BURST_LIMIT;
-        if now >= settling.until.max(*loads_known) && !is_early {
-            balancer.plan(&mut fleet);
-        }
+        let is_settled = now >= settling.until.max(*loads_known) && !is_early;
+        let lagging = if is_settled { balancer.plan(&mut fleet) } else { Vec::new() };
         let moves = fleet.moves;
         self.balancer = balancer;
+        lagging.into_iter().for_each(|node| self.delays.note_lag(now, node));
         moves.into_iter().for_each(|planned| self.recall(now, planned));
     }
 

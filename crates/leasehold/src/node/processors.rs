@@ -1,6 +1,7 @@
 //! How much of the processors that this node may use is taken.
 
 use rustix::thread::{CpuSet, sched_getaffinity};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Counters, as of one moment.
 #[derive(Default)]
@@ -24,6 +25,14 @@ impl Processors {
             now.all_ticks += ticks.iter().take(8).sum::<u64>();
         }
         now
+    }
+
+    /// The same for every process that may use just these processors of this machine.
+    pub fn name() -> Option<u64> {
+        let (boot, ours) =
+            (std::fs::read("/proc/sys/kernel/random/boot_id").ok()?, sched_getaffinity(None).ok()?);
+        let ours = (0..CpuSet::MAX_CPU).map(|number| u8::from(ours.is_set(number)));
+        Some(xxh3_64(&Vec::from_iter(boot.into_iter().chain(ours))))
     }
 
     /// How many of them anyone has kept busy since `before`, the kernel and the machine's host included.

@@ -14,7 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use super::processors::Processors;
 
 const MEGABYTE: f32 = (1 << 20) as f32;
-/// The most of a node's cores that count as taken by others. Past that, moving its groups would not help for long.
+/// The most of a node's cores that count as taken by others. A node that loses more shows it in its delay.
 const MOST_TAKEN: f32 = 0.35;
 /// How much one reading of those counts.
 const SMOOTHING: f32 = 0.3;
@@ -24,6 +24,7 @@ pub struct Gauge {
     /// By the kernel's networking, other programs and the machine's host.
     taken: f32,
     processors: Processors,
+    processors_name: Option<u64>,
     meter: Meter,
     at: Instant,
     own: Duration,
@@ -35,6 +36,7 @@ impl Gauge {
             cores: available_parallelism().map_or(1, NonZero::get) as f32,
             taken: 0.0,
             processors: Processors::now(),
+            processors_name: Processors::name(),
             meter: Meter::new(runtimes),
             at: Instant::now(),
             own: own_cpu(),
@@ -46,7 +48,8 @@ impl Gauge {
         let own_before = std::mem::replace(&mut self.own, own_cpu());
         let mut measured = Measured {
             own_cpu: self.own.saturating_sub(own_before).div_duration_f32(period),
-            delay: self.meter.delay(),
+            delay: self.meter.core_delay(),
+            processors: self.processors_name,
             memory_budget_mb: self.meter.memory_budget_bytes() as f32 / MEGABYTE,
             ..Measured::default()
         };
@@ -55,7 +58,9 @@ impl Gauge {
             let (group, cpu) =
                 (measured.groups.entry(tenant.group).or_default(), process.cpu.div_duration_f32(period));
             group.memory_mb += process.memory_bytes as f32 / MEGABYTE;
+            measured.starting_cpu += process.starting_cpu.div_duration_f32(period);
             if process.hosts_objects {
+                group.wait = group.wait.max(process.wait);
                 group.cpu += cpu;
                 group.processes += 1;
             } else {

@@ -1,6 +1,6 @@
 //! The node's objects and processes, as its member sees them.
 
-use std::sync::Mutex;
+use std::{sync::Mutex, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -51,6 +51,10 @@ impl Workload for NodeWorkload {
         let is_busy = measured.as_ref().is_some_and(|it| it.used() > it.cores / 2.0);
         self.is_strained.send_replace(is_busy || memory > 1.0);
         Usage { memory, measured, ..Usage::default() }
+    }
+
+    fn until_objects_wait(&self, over: Duration) -> BoxFuture<'_, ()> {
+        self.runtimes.until_objects_wait(over).boxed()
     }
 
     fn finish_work(&self, shards: Vec<ShardId>) -> BoxFuture<'_, ()> {

@@ -2,7 +2,7 @@
 
 mod acme;
 mod bodies;
-mod forwarding;
+pub mod forwarding;
 mod hosts;
 mod loops;
 mod settings;

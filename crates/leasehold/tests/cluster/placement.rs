@@ -15,7 +15,7 @@ use leasehold_testbed::{
 };
 use serde_json::{Value, json};
 
-use crate::calls::rooms;
+use crate::{calls::rooms, ingress::forwarding::delays::Thief};
 
 fn tallies() -> Script {
     Script::new("tallies", include_str!("placement.js")).object("TALLIES", "Tally")
@@ -173,6 +173,29 @@ async fn a_tenant_is_whole_until_it_outgrows_its_node_and_then_spreads_with_its_
     for name in 0..24 {
         assert_eq!(app.get_when_served(&format!("/quiet{name}")).await.json(), 3);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_leave_a_slow_machine_that_looks_idle_and_keep_their_data() {
+    let launches = cores().into_iter().rev().take(3).map(|core| Launch::on_cores(&[core]));
+    let fleet = with_whole_groups(launches.collect()).await;
+    let app = fleet.deploy(tallies()).await;
+    app.get_when_served("/quiet?count=3").await;
+    let name = locate(&fleet, "quiet", &[]).await["node"].clone();
+    let owner = &fleet.nodes[(0..3).find(|index| name == format!("node{index}")).unwrap()];
+
+    let _thief = Thief::of(owner);
+    let count = async {
+        for count in 1.. {
+            assert_eq!(app.get_when_served(&format!("/busy?count={count}")).await.json(), count);
+        }
+    };
+    let has_left = eventually("it owns nothing", async || (fleet.shards_of(owner).await? == 0).then_some(()));
+    tokio::select! {
+        () = count => unreachable!(),
+        () = has_left => {}
+    }
+    assert_eq!(app.get_when_served("/quiet").await.json(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,8 +1,8 @@
-//! Takes load off the nodes that are busier than their region, one group at a time.
+//! Decides when a node has waited long enough for relief. [`shed`](super::shed) says what then moves.
 //!
-//! It settles because each move leaves both of its nodes less busy than the donor was. It can't
-//! make a saturated cluster worse, because the taker must have room for the group and for starting it.
-//! What a move itself costs the taker is not held against it, or the group would be passed on and on.
+//! A node runs up a *debt* while its delay is over its region's bar, and is relieved when that passes the region's
+//! *patience*. So a great delay is acted on in a second, and a slight one only if it lasts. Patience grows with
+//! what has lately been moved. That bounds the moves however slowness wanders, and keeps them for the lasting cases.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,168 +11,107 @@ use std::{
 
 use leasehold_model::{GroupId, Incarnation, Tick};
 
-use super::{BUSY, FULL, Fleet, GAIN, HOT, Reason, gather::Gathering, least};
+use super::{Fleet, Region, delays::delay_at, gather::Gathering};
 
-/// How far above its region's level a busy node must be, and for how long.
-const ABOVE_LEVEL: f32 = 0.08;
-const LASTING: Duration = Duration::from_secs(6);
-/// What its excess must add up to as well, in shares of its cores times seconds. So a slight one takes longer.
-const WORTH_A_MOVE: f32 = 1.0;
-/// When a group comes, this part of its cost is put down to new processes and cold code. It fades to nothing.
-const PASSING: f32 = 0.45;
-const WARMING: Duration = Duration::from_secs(30);
-/// A move's own work counts against the taker's room as if it were spread over this long.
-const PAID_OVER_SECONDS: f32 = 20.0;
-/// A node's largest group stays if it needs more of it, and its neighbours go. On a busy heir it would meet
-/// its whole backlog with cold processes.
-const TOO_BUSY_TO_MOVE: f32 = 0.2;
-/// A group that uses fewer cores has no callers to suffer from a hot neighbour.
-const IN_USE: f32 = 0.002;
+/// The seconds for which a node may have twice the bar's delay, in a region where nothing has moved.
+const PATIENCE: f32 = 1.0;
+/// Patience has doubled once a region has lately shed one node's shards, and this part of all. It grows with the square.
+const RESTLESS: f32 = 0.04;
+const LATELY: Duration = Duration::from_secs(60);
+/// Debt grows by no more than this a second, so that one bad moment is not enough.
+const STEEPEST: f32 = 4.0;
+/// In one plan. Each of their groups is weighed against every node.
+const MOST_DONORS: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Balancer {
     /// Between nodes on the same cores, a move would reset objects and gain nothing.
     pub shares_cores: bool,
-    excesses: BTreeMap<Incarnation, Excess>,
-    /// When each node's share of each group came, if it came with load.
-    arrivals: BTreeMap<(Incarnation, GroupId), Option<Tick>>,
+    debts: BTreeMap<(Incarnation, Cause), Debt>,
+    /// The shards that each region has lately shed, as of the last plan.
+    shed: BTreeMap<String, f32>,
+    planned_at: Tick,
     /// Nodes with too few shards, such as new ones.
     filling: BTreeSet<Incarnation>,
     gathering: Gathering,
 }
 
-/// An unbroken stretch in which a node has been too busy.
-struct Excess {
-    since: Tick,
-    until: Tick,
-    /// By how much, times the seconds.
-    sum: f32,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Cause {
+    /// Its load is bound to make work wait. That holds for a node that tells no delay too.
+    Load,
+    /// Work does wait for its cores.
+    Cores,
+    /// Calls wait for one of this group's processes.
+    Process(GroupId),
+}
+
+struct Debt {
+    seconds: f32,
+    at: Tick,
 }
 
 impl Balancer {
-    pub fn plan(&mut self, fleet: &mut Fleet) {
-        self.note_arrivals(fleet);
+    /// Returns the nodes that have been found to lag.
+    pub fn plan(&mut self, fleet: &mut Fleet) -> Vec<Incarnation> {
         fleet.relieve();
-        if !self.shares_cores {
-            self.shed(fleet);
-        }
+        let lagging = if self.shares_cores { Vec::new() } else { self.shed(fleet) };
         fleet.widen();
         self.filling = fleet.fill(&self.filling);
         self.gathering.plan(fleet);
+        lagging
     }
 
-    fn note_arrivals(&mut self, fleet: &Fleet) {
-        let before = std::mem::take(&mut self.arrivals);
-        for (node, tally) in &fleet.tallies {
-            for (group, share) in &tally.groups {
-                let new = (share.cpu > IN_USE && !before.is_empty()).then_some(fleet.now);
-                self.arrivals.insert((*node, *group), before.get(&(*node, *group)).copied().unwrap_or(new));
+    fn shed(&mut self, fleet: &mut Fleet) -> Vec<Incarnation> {
+        let passed = fleet.now - std::mem::replace(&mut self.planned_at, fleet.now);
+        self.shed.values_mut().for_each(|shards| *shards *= (-passed.div_duration_f32(LATELY)).exp());
+        let (mut lagging, mut tries) = (Vec::new(), 0..MOST_DONORS);
+        for (debt, node, cause) in self.debtors(fleet) {
+            let (region, moves) = (&fleet.map.nodes[&node].region, fleet.moves.len());
+            let shed = self.shed.entry(region.clone()).or_default();
+            let Region { shards, nodes, .. } = fleet.regions[region];
+            if debt >= PATIENCE * (1.0 + (*shed / shards / (1.0 / nodes + RESTLESS)).powi(2)) {
+                lagging.extend((cause == Cause::Cores).then_some(node));
+                if fleet.is_still(node) && tries.next().is_some() {
+                    fleet.shed(node, cause);
+                    // If nothing could go, others have their turn.
+                    if fleet.moves.len() == moves {
+                        self.debts.remove(&(node, cause));
+                    }
+                }
+                let spans = fleet.moves[moves..].iter().flat_map(|planned| &planned.spans);
+                *shed += spans.map(|span| span.count() as f32).sum::<f32>();
             }
         }
+        lagging
     }
 
-    /// The cores that a node is taken to use only because some of its processes are new.
-    fn passing(&self, fleet: &Fleet, node: Incarnation) -> f32 {
-        let arrivals = self.arrivals.range((node, GroupId(0))..=(node, GroupId(u16::MAX)));
-        let left = |at: Tick| WARMING.saturating_sub(fleet.now - at).div_duration_f32(WARMING);
-        arrivals.map(|((_, group), at)| PASSING * at.map_or(0.0, left) * fleet.share(node, *group).cpu).sum()
-    }
-
-    fn shed(&mut self, fleet: &mut Fleet) {
-        let (mut before, mut levels) = (std::mem::take(&mut self.excesses), BTreeMap::new());
-        let (now, mut donors) = (fleet.now, Vec::new());
+    /// Brings the debts up to date, and gives those that are still growing, the greatest first.
+    fn debtors(&mut self, fleet: &Fleet) -> Vec<(f32, Incarnation, Cause)> {
+        let (mut before, mut debtors) = (std::mem::take(&mut self.debts), Vec::new());
         // A node that is late with its renewals may be so for being too busy.
         for node in fleet.fit.iter().chain(&fleet.last_resorts) {
-            let level = *levels.entry(&node.region).or_insert_with(|| fleet.level(&node.region));
-            let node = node.incarnation;
-            let busy = fleet.tallies[&node].busy_with(-self.passing(fleet, node));
-            let over = busy - BUSY.max(level + ABOVE_LEVEL);
-            if over > 0.0 {
-                let Excess { since, until, sum } =
-                    before.remove(&node).unwrap_or(Excess { since: now, until: now, sum: 0.0 });
-                let sum = sum + over * (now - until).as_secs_f32();
-                self.excesses.insert(node, Excess { since, until: now, sum });
-                if now - since >= LASTING && sum >= WORTH_A_MOVE {
-                    donors.push((node, busy, level));
-                }
+            let (region, node) = (&fleet.regions[&node.region], node.incarnation);
+            // A measured delay counts only for the time between the reports that show it.
+            let at = fleet.delays.reported_at(node).unwrap_or(fleet.now);
+            let measured = fleet.delays.standing(node);
+            let measured =
+                measured.map(|(group, wait)| (group.map_or(Cause::Cores, Cause::Process), wait / region.bar));
+            let by_load = delay_at(fleet.tallies[&node].busy()) / region.bar_for_load();
+            for (cause, times_bar) in measured.chain([(Cause::Load, by_load)]) {
+                let debt = before.remove(&(node, cause)).unwrap_or(Debt { seconds: 0.0, at });
+                let passed = (at - debt.at).as_secs_f32().min(PATIENCE);
+                // What a move itself costs the taker is not held against it, or the group would be passed on and on.
+                let is_over = times_bar > 1.0 && !fleet.usages.is_resting(fleet.now, node);
+                let seconds = match is_over {
+                    true => debt.seconds + (times_bar - 1.0).min(STEEPEST) * passed,
+                    false => debt.seconds * (-passed / PATIENCE).exp(),
+                };
+                self.debts.insert((node, cause), Debt { seconds, at });
+                debtors.extend(is_over.then_some((seconds, node, cause)));
             }
         }
-        donors.sort_by(|a, b| b.1.total_cmp(&a.1));
-        for (donor, _, level) in donors {
-            if fleet.is_still(donor) {
-                let moves = fleet.moves.len();
-                fleet.lighten(donor, level);
-                if fleet.moves.len() > moves {
-                    self.excesses.remove(&donor);
-                }
-            }
-        }
+        debtors.sort_by(|a, b| b.0.total_cmp(&a.0));
+        debtors
     }
-}
-
-impl Fleet<'_> {
-    /// Makes the first of these moves that helps.
-    fn lighten(&mut self, donor: Incarnation, level: f32) {
-        let tally = &self.tallies[&donor];
-        let mut groups = Vec::from_iter(tally.groups.iter().map(|(group, share)| (*group, share.cpu)));
-        groups.retain(|(group, cpu)| *cpu > IN_USE && (tally.busy() > FULL || !self.is_in_mid_sale(*group)));
-        groups.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let Some(&(largest, cpu)) = groups.first() else { return };
-        let (busy, cores) = (tally.busy(), tally.cores);
-        let is_too_large =
-            self.is_hot(donor, largest) && (tally.base + cpu) / cores > HOT.max(level + ABOVE_LEVEL);
-        if is_too_large && self.spread(largest, &[donor], self.takers(largest), level) {
-            return;
-        }
-        let offers = Vec::from_iter(groups.iter().filter_map(|(group, _)| self.offer(donor, *group)));
-        let worse = |offer: &Offer| offer.taker_busy.max(busy - offer.cpu / cores);
-        let stays = |offer: &Offer| {
-            offer.group == largest && cpu / cores > TOO_BUSY_TO_MOVE && offer.taker_busy >= BUSY
-        };
-        let helpful = offers.iter().filter(|offer| !stays(offer) && worse(offer) < busy - GAIN);
-        if let Some(offer) = least(helpful, |offer| worse(offer) + offer.nuisance) {
-            return self.give_share(Reason::Shed, donor, offer.taker, offer.group);
-        }
-        for (group, _) in groups {
-            // A full node may have groups that are each too large for any other, and none too large for itself.
-            let may_split = self.holders(group).len() > 1
-                || ((group == largest || self.is_hot(donor, group)) && busy > FULL);
-            if may_split && self.spread(group, &[donor], self.takers(group), level) {
-                return;
-            }
-        }
-        // Its load can't be divided, so the small groups that share its slowness go.
-        let escapes = offers.iter().filter(|offer| offer.group != largest && offer.taker_busy < BUSY);
-        if let Some(offer) = least(escapes.filter(|_| busy > HOT), |offer| offer.nuisance - offer.cpu) {
-            self.give_share(Reason::Shed, donor, offer.taker, offer.group);
-        }
-    }
-
-    /// The best node for all that the donor has of a group, if any has room.
-    fn offer(&self, donor: Incarnation, group: GroupId) -> Option<Offer> {
-        let share = self.share(donor, group);
-        if self.is_hot(donor, group) {
-            return None;
-        }
-        let may_merge = self.holders(group).len() > self.group_width;
-        let takers =
-            self.takers(group).into_iter().filter(|node| may_merge || !self.runs_group(*node, group));
-        let takers = takers.filter(|node| self.has_memory_for(*node, &[donor], group));
-        let taker = least(takers, |node| self.tallies[node].needed_with(share.need()))?;
-        let tally = &self.tallies[&taker];
-        let work = self.work(donor, group, share.shards as usize, taker) / tally.cores / PAID_OVER_SECONDS;
-        let nuisance = work / 4.0;
-        let taker_busy = tally.needed_with(share.need());
-        (taker_busy + work <= FULL).then_some(Offer { group, cpu: share.cpu, taker, taker_busy, nuisance })
-    }
-}
-
-struct Offer {
-    group: GroupId,
-    cpu: f32,
-    taker: Incarnation,
-    /// The share of its cores that the taker would then use.
-    taker_busy: f32,
-    /// What the move itself costs, on the same scale.
-    nuisance: f32,
 }

@@ -12,8 +12,8 @@ const CHANCE: f32 = 50.0;
 /// A group is taken to have answered this many more a second. A cold or swamped process answers
 /// next to nothing, and each further request would seem to cost as much.
 const BENEFIT_OF_DOUBT: f32 = 200.0;
-/// A crowd has stopped growing once it has not gained this part of itself for so long.
-const LEVEL: (f64, Duration) = (0.05, Duration::from_secs(1));
+/// A crowd that has made a queue this soon has shown little of itself, and is taken to rise by this many times as much again.
+const SUDDEN: (Duration, f32) = (Duration::from_millis(300), 4.0);
 
 #[derive(Default)]
 pub(super) struct Demand {
@@ -29,13 +29,18 @@ struct Total {
     answered: f64,
     usual: f64,
     at: Tick,
-    /// When it last gained a part that counts, and the least that has been asked since.
-    grew_at: Tick,
-    grew_to: f64,
+    /// When it was last asked for no more than about the usual.
+    calm_at: Tick,
 }
 
 impl Demand {
     pub fn report(&mut self, now: Tick, node: Incarnation, rates: &[(GroupId, Requests)]) {
+        for (group, _) in rates {
+            let total = self.totals.entry(*group).or_default();
+            if total.asked as f32 <= SURGE * total.usual as f32 + CHANCE {
+                total.calm_at = now;
+            }
+        }
         let before = self.reports.insert(node, rates.to_vec());
         let taken_back = before.iter().flatten().map(|rate| (rate, -1.0));
         for ((group, rate), sign) in taken_back.chain(rates.iter().map(|rate| (rate, 1.0))) {
@@ -44,13 +49,6 @@ impl Demand {
             total.usual += f64::from(habit(period)) * (total.asked - total.usual);
             // What a new leader first hears is no rise.
             total.add(*rate, sign, before.is_none());
-        }
-        for (group, _) in rates {
-            let total = self.totals.entry(*group).or_default();
-            if total.asked > (1.0 + LEVEL.0) * total.grew_to {
-                (total.grew_at, total.grew_to) = (now, total.asked);
-            }
-            total.grew_to = total.grew_to.min(total.asked);
         }
     }
 
@@ -69,9 +67,10 @@ impl Demand {
         self.out_of_step(group).map_or(1.0, |total| (2.0 - total.usual / total.asked).clamp(1.0, 2.0) as f32)
     }
 
-    /// The usual rate takes seconds to catch up, so a rise is still foretold after this.
-    pub fn has_levelled(&self, now: Tick, group: GroupId) -> bool {
-        self.totals.get(&group).is_some_and(|total| now >= total.grew_at + LEVEL.1)
+    /// The same for a crowd that has made a queue.
+    pub fn rise_with_queue(&self, now: Tick, group: GroupId, rise: f32) -> f32 {
+        let is_sudden = self.totals.get(&group).is_some_and(|total| now < total.calm_at + SUDDEN.0);
+        1.0 + (rise - 1.0) * if is_sudden { SUDDEN.1 } else { 1.0 }
     }
 
     /// By how many times its work will, if it is to answer everyone after such a rise.

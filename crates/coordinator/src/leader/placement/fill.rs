@@ -19,17 +19,18 @@ const IDLE: f32 = 0.2;
 impl Fleet<'_> {
     /// Takes and returns the nodes that are being filled.
     pub(super) fn fill(&mut self, filling: &BTreeSet<Incarnation>) -> BTreeSet<Incarnation> {
-        let mut regions = BTreeMap::<&str, Vec<&Node>>::new();
+        let mut regions = BTreeMap::<_, Vec<&Node>>::new();
         self.fit.iter().for_each(|node| regions.entry(&node.region).or_default().push(node));
         let mut unfilled = BTreeSet::new();
         for (region, nodes) in regions {
             let shards = |node: &&Node| self.tallies[&node.incarnation].shards as f32;
             let (mean, level) =
-                (nodes.iter().map(shards).sum::<f32>() / nodes.len() as f32, self.level(region));
+                (nodes.iter().map(shards).sum::<f32>() / nodes.len() as f32, self.regions[region].level);
             let is_short = |node: &&&Node| {
                 shards(node) < mean * if filling.contains(&node.incarnation) { 1.0 } else { FEW }
                     && self.tallies[&node.incarnation].busy() <= level.max(IDLE)
                     && !self.is_strained(node.incarnation)
+                    && !self.delays.has_lagged(node.incarnation)
                     // A new node in a full cluster is busy with the requests that enter there, but has shed nothing.
                     && (shards(node) == 0.0 || !self.usages.was_busy(node.incarnation))
             };

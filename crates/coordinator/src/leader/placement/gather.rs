@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use leasehold_model::{GroupId, Incarnation, Tick};
 
-use super::{BUSY, FULL, Fleet, GAIN, HOT_GROUP, Reason, least};
+use super::{BUSY, FULL, Fleet, GAIN, HOT_GROUP, Reason, delays::TARGET, least};
 
 /// How long a group must have needed fewer nodes, if a failover or an earlier release scattered it.
 const SCATTERED_FOR: Duration = Duration::from_secs(60);
@@ -37,6 +37,10 @@ impl Gathering {
             let parts =
                 holders.iter().map(|node| fleet.share(*node, group).need() / fleet.tallies[node].cores);
             let needed = parts.sum::<f32>() / HOT_GROUP;
+            let has_queue = holders
+                .iter()
+                .any(|node| fleet.delays.standing(*node).any(|it| it.0 == Some(group) && it.1 > TARGET));
+            let needed = if has_queue { holders.len() as f32 } else { needed };
             if needed > 1.0 || fleet.group_width > 1 {
                 split.fits_one = now;
             }

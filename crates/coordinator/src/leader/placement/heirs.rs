@@ -17,14 +17,14 @@ const HEIRS: usize = 8;
 /// How many an heir restores in about a second.
 const OBJECTS_AT_ONCE: f32 = 800.0;
 /// The time in which an heir should have taken up what it is given.
-const TAKE_UP_SECONDS: f32 = 2.0;
+pub(super) const TAKE_UP_SECONDS: f32 = 2.0;
 /// A node with this many times its share of the shards is not preferred for having been told to expect a group.
 /// Otherwise the first nodes back from an outage would keep every group.
 const MOST_SHARE_IF_WARM: f32 = 1.5;
 /// A drain that hands over less load than this at once, in cores, takes needlessly long.
 const SMALLEST_BATCH: f32 = 0.1;
 /// The part of a node's cores that each heir of a hot group is given work for.
-const PIECE: f32 = 0.25;
+pub(super) const PIECE: f32 = 0.25;
 
 type Plan = Vec<(Span, Incarnation)>;
 /// The nodes that have been told to expect each group.
@@ -179,7 +179,7 @@ impl Fleet<'_> {
 }
 
 /// Cuts shards into runs of about equal size. There are at least as many shards as parts.
-fn cut<'a>(mut shards: &'a [ShardId], mut sizes: &[f32], parts: usize) -> Vec<&'a [ShardId]> {
+pub(super) fn cut<'a>(mut shards: &'a [ShardId], mut sizes: &[f32], parts: usize) -> Vec<&'a [ShardId]> {
     let piece = |left: usize| {
         let (fair, mut sum) = (sizes.iter().sum::<f32>() / left as f32, 0.0);
         let fitting = sizes.iter().take_while(|size| {

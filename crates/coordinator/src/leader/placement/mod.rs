@@ -4,16 +4,19 @@
 //! split one. So the unit that moves is all that a node has of a group, and a group is split only
 //! while it is too much for one node.
 //!
-//! Nodes are evened out slowly, by the CPU that they *use*. A group is spread at once, by what it *needs*.
+//! Shards leave a node on which work *waits*, and nodes are not evened out for its own sake. A group that has a crowd
+//! is spread at once, by the CPU that it *needs*.
 
 mod balance;
 mod candidates;
+mod delays;
 mod demand;
 mod fill;
 mod gather;
 mod heirs;
 mod needs;
 mod relief;
+mod shed;
 mod split;
 mod usage;
 mod weights;
@@ -23,13 +26,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use leasehold_control::{Node, Span, Standing, state::Map};
 use leasehold_model::{GroupId, Incarnation, ShardId, Tick};
 
-pub(super) use self::{balance::Balancer, heirs::Warm, usage::Usages, weights::Weights};
+pub(super) use self::{balance::Balancer, delays::Delays, heirs::Warm, usage::Usages, weights::Weights};
 
 // Shares of the cores that the kernel and other programs leave a node.
 /// Under this a node is at ease, however little its neighbours do. A move resets objects and
 /// starts processes, so it needs a better reason than symmetry.
 const BUSY: f32 = 0.5;
-/// Over this its slowest requests suffer.
+/// Over this its delay passes the target, and its slowest requests suffer.
 const HOT: f32 = 0.7;
 /// No move for balance takes a node past this.
 const FULL: f32 = 0.85;
@@ -131,6 +134,24 @@ impl Tally {
     }
 }
 
+/// A region's nodes, taken together.
+#[derive(Default)]
+struct Region {
+    /// The share of its cores that each fit node would use, were all equal.
+    level: f32,
+    /// The delay past which a node lags.
+    bar: f32,
+    shards: f32,
+    nodes: f32,
+}
+
+impl Region {
+    /// The same for the delay that a node's load foretells.
+    fn bar_for_load(&self) -> f32 {
+        delays::bar_beside(delays::delay_at(self.level))
+    }
+}
+
 /// What the leader knows of load, and how it was told to place.
 #[derive(Clone, Copy)]
 pub(super) struct Facts<'a> {
@@ -138,6 +159,7 @@ pub(super) struct Facts<'a> {
     pub map: &'a Map,
     pub weights: &'a Weights,
     pub usages: &'a Usages,
+    pub delays: &'a Delays,
     /// The fewest nodes that each group is kept on.
     pub group_width: usize,
 }
@@ -148,6 +170,7 @@ pub(super) struct Fleet<'a> {
     map: &'a Map,
     weights: &'a Weights,
     usages: &'a Usages,
+    delays: &'a Delays,
     group_width: usize,
     tallies: BTreeMap<Incarnation, Tally>,
     /// The nodes that have a share of each group.
@@ -165,13 +188,13 @@ pub(super) struct Fleet<'a> {
     /// The nodes whose logs no other may read.
     irreplaceable: Vec<Incarnation>,
     /// The regions that have a node.
-    regions: BTreeSet<&'a String>,
+    regions: BTreeMap<&'a String, Region>,
     pub moves: Vec<Move>,
 }
 
 impl<'a> Fleet<'a> {
     pub fn new(
-        Facts { now, map, weights, usages, group_width }: Facts<'a>,
+        Facts { now, map, weights, usages, delays, group_width }: Facts<'a>,
         is_fit: impl Fn(Incarnation) -> bool,
         is_last_resort: impl Fn(Incarnation) -> bool,
         unreached: BTreeSet<Incarnation>,
@@ -187,14 +210,13 @@ impl<'a> Fleet<'a> {
         let (tallies, holders, moves) = (map.nodes.keys().map(tally).collect(), BTreeMap::new(), Vec::new());
         let live = map.live_nodes().map(|node| node.incarnation);
         let irreplaceable = live.filter(|node| !map.is_replaceable(*node)).collect();
-        let mut regions = BTreeMap::<_, Vec<_>>::new();
-        map.serving_nodes().for_each(|node| regions.entry(&node.region).or_default().push(node.incarnation));
         let mut fleet = Self {
-            delayed: regions.values().flat_map(|nodes| usages.delayed(nodes)).collect(),
+            delayed: BTreeSet::new(),
             now,
             map,
             weights,
             usages,
+            delays,
             group_width,
             tallies,
             holders,
@@ -203,7 +225,7 @@ impl<'a> Fleet<'a> {
             last_resorts,
             unreached,
             irreplaceable,
-            regions: map.nodes.values().map(|node| &node.region).collect(),
+            regions: map.nodes.values().map(|node| (&node.region, Region::default())).collect(),
             moves,
         };
         for (span, holding) in map.runs() {
@@ -218,8 +240,31 @@ impl<'a> Fleet<'a> {
                 fleet.credit(owner, span).movable.push(span);
             }
         }
+        fleet.sum_up_regions();
         BTreeSet::from_iter(weights.needs.crowded(now)).into_iter().for_each(|group| fleet.add_need(group));
         fleet
+    }
+
+    fn sum_up_regions(&mut self) {
+        for (name, region) in &mut self.regions {
+            let serving = self.map.serving_nodes().filter(|node| node.region == **name);
+            let serving = Vec::from_iter(serving.map(|node| node.incarnation));
+            let fit = self.fit.iter().filter(|node| node.region == **name);
+            let tallies = fit.map(|node| &self.tallies[&node.incarnation]);
+            let (used, cores) =
+                tallies.fold((0.0, 0.0), |sum, it| (sum.0 + it.base + it.cpu, sum.1 + it.cores));
+            *region = Region {
+                level: used / f32::max(cores, 1.0),
+                bar: self.delays.bar(&serving),
+                shards: serving.iter().map(|node| self.tallies[node].shards).sum::<u32>().max(1) as f32,
+                nodes: serving.len().max(1) as f32,
+            };
+            self.delayed.extend(self.delays.delayed(&serving));
+        }
+    }
+
+    fn region_of(&self, node: Incarnation) -> &Region {
+        &self.regions[&self.map.nodes[&node].region]
     }
 
     /// A need counts only as far as the region has room for it. Past that nothing is gained by moving,
@@ -355,14 +400,6 @@ impl<'a> Fleet<'a> {
         takers
     }
 
-    /// The share of its cores that each fit node of a region would use, were all equal.
-    fn level(&self, region: &str) -> f32 {
-        let nodes = self.fit.iter().filter(|node| node.region == region);
-        let tallies = nodes.map(|node| &self.tallies[&node.incarnation]);
-        let (used, cores) = tallies.fold((0.0, 0.0), |sum, it| (sum.0 + it.base + it.cpu, sum.1 + it.cores));
-        used / f32::max(cores, 1.0)
-    }
-
     fn movable(&self, node: Incarnation, group: GroupId) -> Vec<ShardId> {
         shards_of(&self.share(node, group).movable).collect()
     }
@@ -395,7 +432,7 @@ impl<'a> Fleet<'a> {
     /// If a node is lost whose log nobody else may read, all its shards wait for another like it. So it
     /// holds only the groups that no other node in their place could.
     fn belongs(&self, group: GroupId) -> impl Fn(&Node) -> bool + use<'a> {
-        let home = self.map.homes.get(&group).filter(|home| self.regions.contains(home));
+        let home = self.map.homes.get(&group).filter(|home| self.regions.contains_key(home));
         let is_in_place = move |node: &Node| match group.jurisdiction() {
             Some(_) => may_hold(node, group),
             None => home.is_none_or(|home| *home == node.region),

@@ -3,7 +3,10 @@
 //! Smoothed CPU is right for evening nodes out, and far too slow for a crowd. In a surge a shard's
 //! need is its owner's last reading, times the [growth](super::demand::Demand::growth) that the entry nodes see.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use leasehold_control::{demand::SURGE, timing::SUSPICION};
 use leasehold_model::{GroupId, Incarnation, Tick, catalog::Catalog};
@@ -12,20 +15,18 @@ use super::demand::Demand;
 
 /// A rise by less of a node's cores is no surge.
 const SLIGHT_RISE: f32 = 0.1;
-/// How long a surge that entry nodes see is watched before anything moves. The first reports are mostly
-/// of the calm before it, and a second step would cost more than this wait.
+/// How long a surge that entry nodes see is watched before anything moves, while it has made no queue. The first reports
+/// are mostly of the calm before it, and a second step would cost more than this wait.
 const MEASURING: Duration = Duration::from_millis(500);
 /// How long the smoothed figures take to catch up with a surge.
 const CATCHING_UP: Duration = Duration::from_secs(10);
-/// How long a sale is taken to go on after its crowd has last grown, or its announcement has ended.
-const SALE_LASTS: Duration = Duration::from_secs(300);
 /// The CPU seconds that an announced request is taken to cost its objects' owners, on cold code.
 const ANNOUNCED_REQUEST_SECONDS: f32 = 0.002;
 
 #[derive(Default)]
 pub(super) struct Needs {
     surges: BTreeMap<GroupId, Surge>,
-    sales_until: BTreeMap<GroupId, Tick>,
+    coming: BTreeSet<GroupId>,
     /// The cores for the announced requests that have yet to come.
     announced: BTreeMap<GroupId, f32>,
 }
@@ -41,34 +42,39 @@ pub(super) struct Reading {
     pub usual: f32,
     pub used: f32,
     pub growth: f32,
+    pub has_queue: bool,
 }
 
 impl Needs {
-    pub fn report(&mut self, now: Tick, node: Incarnation, group: GroupId, reading: Reading) {
-        let Reading { usual, used, growth } = reading;
+    /// Returns whether a surge is believed from this report on.
+    pub fn report(&mut self, now: Tick, node: Incarnation, group: GroupId, reading: Reading) -> bool {
+        let (Reading { usual, used, growth, has_queue }, was_surging) =
+            (reading, self.is_surging(now, group));
         if used * growth > SURGE * usual + SLIGHT_RISE {
             // CPU alone may be a blip, which the node's next report will show.
-            let believed_from = now + if growth > 1.0 { MEASURING } else { SUSPICION };
+            let watched_for = if growth > 1.0 { MEASURING } else { SUSPICION };
+            let believed_from = if has_queue && growth > 1.0 { now } else { now + watched_for };
             let new = Surge { first_seen_by: node, believed_from, until: now };
             let surge = self.surges.entry(group).or_insert(new);
             (surge.believed_from, surge.until) = (surge.believed_from.min(believed_from), now + CATCHING_UP);
-            self.sales_until.extend((growth > 1.0).then_some((group, now + SALE_LASTS)));
         } else if self.surges.get(&group).is_some_and(|it| it.first_seen_by == node && now < it.believed_from)
         {
             self.surges.remove(&group);
         }
+        !was_surging && self.is_surging(now, group)
     }
 
     pub fn look_ahead(&mut self, now: Tick, wall_ms: u64, catalog: &Catalog, demand: &Demand) {
         self.surges.retain(|_, surge| now < surge.until);
         self.announced.clear();
+        self.coming.clear();
         for tenant in catalog.tenants().filter(|tenant| !tenant.sales.is_empty()) {
             let (mut open, mut coming) = (0.0, 0.0);
             for (sale, _) in catalog.sales_at_hand(tenant, wall_ms) {
                 *if sale.opens_ms <= wall_ms { &mut open } else { &mut coming } += sale.rate as f32;
             }
             let awaited = coming + f32::max(open - demand.asked(tenant.group), 0.0);
-            self.sales_until.extend((open > 0.0).then_some((tenant.group, now + SALE_LASTS)));
+            self.coming.extend((coming > 0.0).then_some(tenant.group));
             if open + coming > 0.0 {
                 let rate = awaited.min(tenant.limits.sale_rate as f32);
                 *self.announced.entry(tenant.group).or_default() += rate * ANNOUNCED_REQUEST_SECONDS;
@@ -84,8 +90,9 @@ impl Needs {
         self.surges.get(&group).is_some_and(|surge| (surge.believed_from..surge.until).contains(&now))
     }
 
-    pub fn has_sale(&self, now: Tick, group: GroupId) -> bool {
-        self.sales_until.get(&group).is_some_and(|until| now < *until)
+    /// Whether it has announced a sale that has yet to open.
+    pub fn is_coming(&self, group: GroupId) -> bool {
+        self.coming.contains(&group)
     }
 
     pub fn announced(&self, group: GroupId) -> Option<f32> {

@@ -18,7 +18,7 @@ const FIRST_GAIN: f32 = 0.12;
 /// The least part of its cores that a node must have to offer, to be worth starting the group's functions.
 const WORTH_JOINING: f32 = 0.08;
 /// A shard that keeps this many cores busy is placed by itself.
-const HOT_SHARD: f32 = 0.1;
+pub(super) const HOT_SHARD: f32 = 0.1;
 
 /// A node among which a group is shared, in cores.
 #[derive(Clone)]
@@ -60,12 +60,11 @@ impl Fleet<'_> {
             let level = nodes.iter().map(|it| it.floor + it.has).sum::<f32>()
                 / nodes.iter().map(|it| it.cores).sum::<f32>().max(1.0);
             let cause = if self.holders(group).len() == 1 { HOT_GROUP } else { CAUSE };
-            let ended_rise = self.weights.ended_rise(self.now, group);
-            let is_full = |it: &Sharer| {
-                (it.floor + it.has / ended_rise) / it.cores > FULL || self.usages.is_full(it.node)
-            };
-            let holders = self.holders(group).iter().map(|node| self.sharer(*node, group));
-            let holders = holders.filter(|it| is_full(it) || !self.is_in_mid_sale(group));
+            // Once a crowd is spread, a move costs its callers more than a busy node does. So it takes more than a forecast.
+            let is_forecast_enough = self.holders(group).len() == 1 || self.weights.needs.is_coming(group);
+            let suffers = |node| self.delays.has_queue(node, group) || self.usages.is_full(node);
+            let holders = self.holders(group).iter().filter(|node| is_forecast_enough || suffers(**node));
+            let holders = holders.map(|node| self.sharer(*node, group));
             let crowded =
                 holders.filter(|it| it.busy() > HOT.max(UNEVEN * level) && it.has / it.cores > cause);
             let donors = Vec::from_iter(crowded.map(|it| it.node));
@@ -75,11 +74,6 @@ impl Fleet<'_> {
                 self.spread(group, &donors, takers, level);
             }
         }
-    }
-
-    /// Once a sale is spread, a move costs its buyers more than a busy node does. So its shards leave only a full one.
-    pub(super) fn is_in_mid_sale(&self, group: GroupId) -> bool {
-        self.holders(group).len() > 1 && self.weights.needs.has_sale(self.now, group)
     }
 
     /// Evens the donors' parts of a group out with those of the takers that have some, and with as many more

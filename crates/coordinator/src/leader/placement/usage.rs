@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use leasehold_control::{Measured, wire::Load};
-use leasehold_model::{Delay, GroupId, Incarnation, Tick};
+use leasehold_model::{GroupId, Incarnation, Tick};
 
 use super::{BUSY, FULL, HOT};
 
@@ -118,18 +118,6 @@ impl Usages {
 
     pub(super) fn is_full(&self, node: Incarnation) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.full_since.is_some_and(|since| it.at - since >= FULL_FOR))
-    }
-
-    /// The nodes of one region that are much more delayed than its typical one. If most are delayed, none is.
-    pub(super) fn delayed(&self, region: &[Incarnation]) -> Vec<Incarnation> {
-        let delay = |node: &Incarnation| self.measured(*node).map(|it| it.delay).unwrap_or_default();
-        let mut delays = Vec::from_iter(region.iter().map(delay));
-        delays.sort_by_key(|delay| (delay.is_high, delay.micros));
-        let Some(typical) = delays.get(delays.len().saturating_sub(1) / 2).filter(|it| !it.is_high) else {
-            return Vec::new();
-        };
-        let is_delayed = |delay: Delay| delay.is_high && delay.micros / 2 > typical.micros;
-        region.iter().copied().filter(|node| is_delayed(delay(node))).collect()
     }
 
     fn measured(&self, node: Incarnation) -> Option<&Measured> {

@@ -9,6 +9,7 @@ use leasehold_control::{Span, state::Map, wire::Load};
 use leasehold_model::{GroupId, Incarnation, ShardId, Tick, catalog::Catalog};
 
 use super::{
+    delays::Delays,
     demand::Demand,
     needs::{Needs, Reading},
 };
@@ -51,7 +52,9 @@ struct Weight {
 
 impl Weights {
     /// A node's first report in a term is taken whole, as there is nothing yet to smooth.
-    pub fn report(&mut self, now: Tick, map: &Map, node: Incarnation, load: &Load) {
+    /// Returns whether it shows a surge that can't wait for the next round.
+    pub fn report(&mut self, now: Tick, map: &Map, node: Incarnation, load: &Load, delays: &Delays) -> bool {
+        let mut is_urgent = false;
         self.demand.report(now, node, &load.requests);
         let seconds = self.bases.get(&node).map(|(_, at)| (now - *at).as_secs_f32().min(1.0));
         let smoothing = seconds.map_or(1.0, |seconds| SMOOTHING * seconds);
@@ -71,7 +74,8 @@ impl Weights {
             if cpu + open == 0.0 && processes == 0 && !self.groups.contains_key(group) {
                 continue;
             }
-            let rise = self.rise(*group);
+            let (rise, has_queue) = (self.rise(*group), delays.has_queue(node, *group));
+            let rise = if has_queue { self.demand.rise_with_queue(now, *group, rise) } else { rise };
             let new =
                 || GroupWeights { shards: vec![Weight::default(); GroupId::SHARDS as usize], processes };
             let weights = self.groups.entry(*group).or_insert_with(new);
@@ -80,6 +84,8 @@ impl Weights {
             let count = shards.len() as f32;
             let others = shards.iter().filter(|shard| !hot.contains_key(shard)).count().max(1) as f32;
             let growth = self.demand.growth(*group, rise);
+            // A quick report has counted few outputs, so its busiest shards are partly so by chance.
+            let chance = TELLING_OUTPUTS / (TELLING_OUTPUTS + outputs * seconds.unwrap_or(1.0));
             let mut usual = 0.0;
             for shard in shards {
                 let (weight, rate) = (&mut weights.shards[index(shard)], hot.get(&shard).copied());
@@ -88,17 +94,14 @@ impl Weights {
                 usual += weight.cpu;
                 smooth(&mut weight.cpu, used);
                 smooth(&mut weight.outputs, rate);
-                (weight.need, weight.open) = (used * growth, open / count);
+                (weight.need, weight.open) = ((used + chance * (cpu / count - used)) * growth, open / count);
             }
             if let Some(cores) = seconds.and(load.usage.measured.as_ref()).map(|it| it.cores) {
-                self.needs.report(
-                    now,
-                    node,
-                    *group,
-                    Reading { usual: usual / cores, used: cpu / cores, growth },
-                );
+                let reading = Reading { usual: usual / cores, used: cpu / cores, growth, has_queue };
+                is_urgent |= self.needs.report(now, node, *group, reading);
             }
         }
+        is_urgent
     }
 
     /// A new leader takes what it has not been told of for average. Otherwise the groups of a node that died with the
@@ -128,11 +131,6 @@ impl Weights {
     /// By how many times a group's requests are about to grow, unless it has said how many to expect.
     pub(super) fn rise(&self, group: GroupId) -> f32 {
         if self.needs.announced(group).is_some() { 1.0 } else { self.demand.rise(group) }
-    }
-
-    /// By how many times a group's need is too high, for a rise that has ended.
-    pub(super) fn ended_rise(&self, now: Tick, group: GroupId) -> f32 {
-        if self.demand.has_levelled(now, group) { self.rise(group) } else { 1.0 }
     }
 
     pub fn has_surge(&self) -> bool {

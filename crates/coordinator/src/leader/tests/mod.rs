@@ -6,6 +6,7 @@ mod leases;
 mod names;
 mod placement;
 mod replay;
+mod slow_machines;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -49,6 +50,9 @@ struct World {
     open: BTreeMap<GroupId, u32>,
     /// Without it, nodes measure nothing.
     traffic: Option<replay::Traffic>,
+    /// How long an owner takes to release shards, and when each began.
+    move_time: Duration,
+    releasing_since: BTreeMap<Incarnation, Tick>,
     bucket_is_up: bool,
     resignations: u32,
 }
@@ -68,6 +72,8 @@ impl World {
             memory,
             open: BTreeMap::new(),
             traffic: None,
+            move_time: Duration::ZERO,
+            releasing_since: BTreeMap::new(),
             bucket_is_up: true,
             resignations: 0,
         };
@@ -249,9 +255,12 @@ impl World {
 
     fn release(&mut self) {
         let leaving: Vec<_> = self.map().runs().filter(|(_, holding)| holding.leaving).collect();
+        self.releasing_since
+            .retain(|node, _| leaving.iter().any(|(_, holding)| holding.owner == Some(*node)));
         for (span, holding) in leaving {
             let owner = holding.owner.unwrap();
-            if self.actors[&owner].is_heard && self.actors[&owner].can_release {
+            let is_due = self.now >= *self.releasing_since.entry(owner).or_insert(self.now) + self.move_time;
+            if is_due && self.actors[&owner].is_heard && self.actors[&owner].can_release {
                 self.leader.released(self.now, owner, &Handover(vec![(span, holding.epoch, None)]));
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use leasehold_control::{GroupUse, Measured};
+use leasehold_model::Delay;
 
 use super::*;
 
@@ -17,16 +18,23 @@ const STATELESS: f32 = 0.001_5;
 const MOST_TOGETHER: f32 = 1000.0;
 
 pub(super) struct Traffic {
-    cores: f32,
+    pub cores: f32,
     /// Each function's requests a second.
-    rates: BTreeMap<GroupId, Vec<f32>>,
+    pub rates: BTreeMap<GroupId, Vec<f32>>,
     /// Scales every cost.
     relative_cost: f32,
     dice: u64,
     roughness: Option<Roughness>,
     machine_busy: f32,
-    /// The nodes whose hosts take their cores.
-    slow: Vec<Incarnation>,
+    /// The part of each node's cores that its host takes.
+    pub stolen: BTreeMap<Incarnation, f32>,
+    /// The cores that each node spends on starting processes.
+    pub starting: BTreeMap<Incarnation, f32>,
+    /// A shard with nine tenths of its group's calls, which wait for its process.
+    pub swamped: Option<ShardId>,
+    /// Nodes of 0.5.0 don't.
+    pub tells_delay: bool,
+    pub shares_processors: bool,
 }
 
 /// What real machines add to the reports.
@@ -54,7 +62,7 @@ impl Roughness {
 }
 
 impl Traffic {
-    fn none() -> Self {
+    pub fn none() -> Self {
         let rates = BTreeMap::new();
         Self {
             cores: 4.0,
@@ -63,12 +71,16 @@ impl Traffic {
             dice: 1,
             roughness: None,
             machine_busy: 0.0,
-            slow: Vec::new(),
+            stolen: BTreeMap::new(),
+            starting: BTreeMap::new(),
+            swamped: None,
+            tells_delay: true,
+            shares_processors: false,
         }
     }
 
     /// A hundred functions a node under Zipf 0.99, dealt to the groups at random.
-    fn zipf(map: &Map, rate_per_node: f32, seed: u64) -> Self {
+    pub fn zipf(map: &Map, rate_per_node: f32, seed: u64) -> Self {
         let mut traffic = Self { dice: seed, ..Self::none() };
         let (groups, functions) = (Vec::from_iter(map.homes.keys().copied()), 100 * map.nodes.len());
         let weight = |rank: usize| (rank as f32).powf(-0.99);
@@ -80,14 +92,18 @@ impl Traffic {
         traffic
     }
 
+    pub fn rough(self) -> Self {
+        Self { roughness: Some(Roughness::default()), ..self }
+    }
+
     /// From 0 up to 1.
-    fn roll(&mut self) -> f32 {
+    pub fn roll(&mut self) -> f32 {
         self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         (self.dice >> 40) as f32 / (1 << 24) as f32
     }
 
     /// What each node would use, if it had the cores.
-    fn demands(&self, map: &Map) -> BTreeMap<Incarnation, Load> {
+    pub fn demands(&self, map: &Map) -> BTreeMap<Incarnation, Load> {
         let mut measures = BTreeMap::<Incarnation, (Load, Measured)>::new();
         let (mut entry, mut stateless) = (0.0, 0.0);
         for group in map.homes.keys() {
@@ -102,26 +118,42 @@ impl Traffic {
                 let Some(owner) = holding.owner else { continue };
                 let ((load, measured), part) =
                     (measures.entry(owner).or_default(), span.count() as f32 / 256.0);
+                let swamped = self.swamped.filter(|shard| shard.group() == *group);
+                let hot = swamped.filter(|hot| span.shards().any(|shard| shard == *hot));
+                let part = if swamped.is_some() { 0.1 * part + hot.map_or(0.0, |_| 0.9) } else { part };
                 *load.groups.entry(*group).or_default() += all * part;
                 measured.own_cpu += all * part * OWNER;
                 let used: &mut GroupUse = measured.groups.entry(*group).or_default();
                 used.cpu += part * ((all - apart) * TOGETHER + apart * APART);
                 used.processes = rates.len() as u32;
+                if let Some(hot) = hot {
+                    used.wait = Duration::from_millis(30);
+                    load.hot.push((hot, 0.9 * all));
+                    *load.groups.entry(*group).or_default() -= 0.9 * all;
+                }
             }
         }
         let nodes = map.live_nodes().count() as f32;
         let demand = |node: Incarnation| {
             let (mut load, mut measured) = measures.remove(&node).unwrap_or_default();
-            (measured.cores, measured.memory_budget_mb) = (self.cores, 8192.0);
+            let stolen = self.stolen.get(&node).copied().unwrap_or(0.0);
+            (measured.cores, measured.memory_budget_mb) = (self.cores * (1.0 - stolen.min(0.35)), 8192.0);
+            measured.starting_cpu = self.starting.get(&node).copied().unwrap_or(0.0);
+            measured.processors = self.shares_processors.then_some(1);
             measured.machine_busy = self.machine_busy;
-            let is_high = self.slow.contains(&node);
-            measured.delay = leasehold_model::Delay { micros: if is_high { 25_000 } else { 2000 }, is_high };
             (measured.own_cpu, measured.stateless_cpu) =
                 (measured.own_cpu + entry / nodes, stateless / nodes);
             load.usage.measured = Some(measured);
             (node, load)
         };
         map.live_nodes().map(|node| node.incarnation).map(demand).collect()
+    }
+
+    /// A node's delay in seconds. Real ones had 3 ms when 40% busy, 9 when 75% busy, and 18 with a third of their cores taken.
+    pub fn delay(&self, node: Incarnation, measured: &Measured) -> f32 {
+        let stolen = self.stolen.get(&node).copied().unwrap_or(0.0);
+        let busy = ((measured.used() + measured.starting_cpu) / (self.cores * (1.0 - stolen))).min(0.99);
+        0.003 * busy / (1.0 - busy) + 0.045 * stolen
     }
 
     /// Each is up to a tenth off, and none shows more than the node's cores.
@@ -133,8 +165,13 @@ impl Traffic {
                 self.roughness = Some(roughness);
             }
             let busy = load.busy().unwrap();
-            let scale = (0.9 + 0.2 * self.roll()).min(0.97 / busy);
             let measured = load.usage.measured.as_mut().unwrap();
+            let left = self.cores * (1.0 - self.stolen.get(&node).unwrap_or(&0.0));
+            let scale = (0.9 + 0.2 * self.roll()).min(0.97 / busy).min(0.97 * left / measured.used());
+            if self.tells_delay {
+                let wait = Duration::from_secs_f32(self.delay(node, measured) * (0.6 + 0.8 * self.roll()));
+                measured.delay = Delay { micros: wait.as_micros() as u32, is_high: wait > Delay::TARGET };
+            }
             let groups = measured.groups.values_mut().map(|group| &mut group.cpu);
             groups.chain([&mut measured.own_cpu, &mut measured.stateless_cpu]).for_each(|cpu| *cpu *= scale);
             reports.insert(Some(node), load);
@@ -198,7 +235,8 @@ fn an_on_sale_spreads_within_seconds_over_the_nodes_that_it_needs() {
 /// Five nodes have the groups, and a sixth joins. The last `slow` of them are delayed.
 fn with_a_slow_newcomer(slow: u64) -> World {
     let mut world = World::with_tenants(5, 18);
-    world.traffic = Some(Traffic { slow: (6 - slow..6).map(World::nth).collect(), ..Traffic::none() });
+    world.traffic =
+        Some(Traffic { stolen: (6 - slow..6).map(|it| (World::nth(it), 0.55)).collect(), ..Traffic::none() });
     world.run(2.0);
     world.join("a", 1);
     world.run(1.5);
@@ -285,7 +323,7 @@ fn a_busy_fleet_of_uneven_machines_comes_to_rest() {
             (0..tenants).for_each(|_| _ = world.add_tenant(None));
             world.run(10.0);
             let traffic = Traffic::zipf(world.map(), 750.0, seed);
-            world.traffic = Some(Traffic { roughness: Some(Roughness::default()), ..traffic });
+            world.traffic = Some(traffic.rough());
             world.run(60.0);
             let ([_, _, early], before) = (world.asked(), world.leader.shards_moved);
             world.run(240.0);

@@ -1,6 +1,6 @@
 //! A request that needs no objects does not share their node's fate.
 
-mod delays;
+pub mod delays;
 
 use leasehold_testbed::{Fleet, Launch, Minio, Script};
 use serde_json::json;

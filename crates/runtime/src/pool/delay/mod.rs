@@ -15,7 +15,7 @@ use std::{
 use leasehold_model::{Delay, VersionId};
 use metrics::gauge;
 use parking_lot::RwLock;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::watch};
 
 use self::{
     cores::Cores,
@@ -32,6 +32,8 @@ const ROUND: Duration = BEAT.saturating_mul(5);
 pub(super) struct Delays {
     cores: Arc<Cores>,
     waits: RwLock<Waits>,
+    /// What objects wait at their most delayed process, or nothing while that is within the target.
+    longest: watch::Sender<Duration>,
 }
 
 impl Delays {
@@ -48,7 +50,11 @@ impl Delays {
 
     /// What work waits at this process.
     pub fn at(&self, process: ProcessId) -> Duration {
-        (self.cores.delay() + self.waits.read().delayed.get(&process).copied().unwrap_or_default()).wait()
+        self.cores.delay().wait() + self.beyond_cores(process)
+    }
+
+    fn beyond_cores(&self, process: ProcessId) -> Duration {
+        self.waits.read().delayed.get(&process).copied().unwrap_or_default().wait()
     }
 
     fn measure(&self, launcher: &Weak<Launcher>) {
@@ -62,7 +68,13 @@ impl Delays {
                 let Some(lives) = launcher.upgrade().map(|launcher| launcher.lives()) else { return };
                 let waits = processes.round(&lives, now - std::mem::replace(&mut last_round, now), now);
                 let (cores, all) = (self.cores.delay(), self.cores.delay() + waits.mean);
+                let hosts =
+                    lives.iter().filter(|it| waits.delayed.contains_key(&it.id) && it.hosts_objects());
+                let longest = hosts.map(|it| waits.delayed[&it.id].wait()).max().unwrap_or_default();
+                let longest =
+                    Some(cores.wait() + longest).filter(|it| *it > Delay::TARGET).unwrap_or_default();
                 *self.waits.write() = waits;
+                self.longest.send_if_modified(|known| std::mem::replace(known, longest) != longest);
                 gauge!("leasehold_delay_seconds").set(all.wait());
                 gauge!("leasehold_core_delay_seconds").set(cores.wait());
                 gauge!("leasehold_node_delayed").set(u8::from(all.is_high));
@@ -80,6 +92,15 @@ impl Runtimes {
     /// That, and the mean wait for a process of all the requests and calls that are arriving.
     pub fn delay(&self) -> Delay {
         self.core_delay() + self.pool.delays.waits.read().mean
+    }
+
+    pub(crate) fn wait_beyond_cores(&self, process: ProcessId) -> Duration {
+        self.pool.delays.beyond_cores(process)
+    }
+
+    /// Ends when some process's objects wait longer than this, and than the target.
+    pub async fn until_objects_wait(&self, over: Duration) {
+        _ = self.pool.delays.longest.subscribe().wait_for(|longest| *longest > over).await;
     }
 
     /// What a visitor's request would wait at the version's least delayed process. A start is not counted.

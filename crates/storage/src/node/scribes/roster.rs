@@ -57,7 +57,7 @@ impl Scribes {
 }
 
 impl Storage {
-    /// Lets this node use scribes, and be one. Each call must go by a later saved map than the last.
+    /// Lets this node use scribes, and be one. No call may go by an earlier saved map than the last.
     ///
     /// `scribes` write to this node's bucket and may hold its data, and the best come first. `nodes` are
     /// all that have joined and are not yet settled.

@@ -17,10 +17,10 @@ const DIVERTED: &str = "leasehold_requests_diverted_total";
 const STARTS: &str = "leasehold_runtime_start_seconds_count";
 
 /// Takes two thirds of a node's time, as a busy host does, until it is dropped.
-struct Thief(mpsc::Sender<()>, Option<JoinHandle<()>>);
+pub struct Thief(mpsc::Sender<()>, Option<JoinHandle<()>>);
 
 impl Thief {
-    fn of(node: &Member) -> Self {
+    pub fn of(node: &Member) -> Self {
         let (process, (stop, stopped)) = (node.process, mpsc::channel());
         let steal = move || {
             while stopped.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout) {

@@ -1,0 +1,136 @@
+//! Chooses what leaves a node on which work waits, and for where. Delay says that something must go, and CPU says how much.
+//!
+//! It settles because a taker must be left under the bar, and well under the donor's delay. For the same reason
+//! nothing moves in a region that is slow or full throughout.
+
+use leasehold_model::{GroupId, Incarnation, ShardId};
+
+use super::{
+    FULL, Fleet, GAIN, Reason,
+    balance::Cause,
+    delays::{TARGET, busy_at, delay_at},
+    heirs::{PIECE, TAKE_UP_SECONDS, cut},
+    least,
+    split::HOT_SHARD,
+};
+
+/// By how many times a donor ends up under the bar, and a taker's delay is under the donor's.
+const MARGIN: f32 = 1.5;
+/// Shards that use fewer cores have no callers to suffer from a delay.
+const IN_USE: f32 = 0.002;
+
+impl Fleet<'_> {
+    pub(super) fn shed(&mut self, donor: Incarnation, cause: Cause) {
+        match cause {
+            Cause::Process(group) => self.part_from_hottest(donor, group),
+            Cause::Cores | Cause::Load => self.lighten(donor),
+        }
+    }
+
+    fn bar(&self, node: Incarnation) -> f32 {
+        self.region_of(node).bar.max(self.region_of(node).bar_for_load())
+    }
+
+    /// Sheds until the node would be well under the bar, by as few moves as will do. A slow machine keeps nothing that is in use.
+    fn lighten(&mut self, donor: Incarnation) {
+        let (tally, region, slowness) =
+            (&self.tallies[&donor], self.region_of(donor), self.delays.slowness(donor));
+        let (level, cores, base) = (region.level, tally.cores, tally.base);
+        let goal = busy_at(self.bar(donor) / MARGIN - slowness);
+        let mut groups = self.groups_in_use(donor);
+        let Some(&(largest, cpu)) = groups.first() else { return };
+        let is_slow = slowness > self.bar(donor) / 2.0;
+        let is_too_large = self.is_hot(donor, largest) && (base + cpu) / cores > goal + GAIN;
+        if !is_slow && is_too_large && self.spread(largest, &[donor], self.takers(largest), level) {
+            return;
+        }
+        // If its load can't be divided, this takes away the small groups that share its slowness.
+        let (all, moves) = (groups.clone(), self.moves.len());
+        groups.retain(|(group, _)| is_slow || !self.is_hot(donor, *group));
+        let excess = |fleet: &Self| (fleet.tallies[&donor].busy() - goal) * cores;
+        // An announced sale's neighbours go before it does.
+        let misfit = |fleet: &Self, (group, cpu): &(GroupId, f32)| {
+            (cpu - excess(fleet)).abs() + fleet.weights.needs.announced(*group).map_or(0.0, |_| cores)
+        };
+        while excess(self) > 0.0
+            && let Some(&(group, cpu)) = least(&groups, |it| misfit(self, it))
+        {
+            groups.retain(|(other, _)| *other != group);
+            let (shards, piece) = (self.movable(donor, group), PIECE * self.usages.usual_cores());
+            let parts = if is_slow { (cpu / piece).ceil() as usize } else { 1 };
+            let needs = Vec::from_iter(shards.iter().map(|shard| self.need(*shard)));
+            for piece in cut(&shards, &needs, parts.clamp(1, shards.len())) {
+                if let Some(taker) =
+                    self.taker(donor, piece, slowness + delay_at(self.tallies[&donor].busy()))
+                {
+                    self.give(Reason::Shed, donor, taker, piece.to_vec());
+                }
+            }
+        }
+        // It may have groups that are each too large for any other node, and none too large for itself.
+        for (group, _) in all {
+            let may_split = self.holders(group).len() > 1
+                || ((group == largest || self.is_hot(donor, group)) && self.tallies[&donor].busy() > FULL);
+            if self.moves.len() == moves && may_split {
+                self.spread(group, &[donor], self.takers(group), level);
+            }
+        }
+    }
+
+    /// More nodes can't help one swamped object, but they can help those that wait behind it. So its shard stays,
+    /// and others leave until they have half of the load.
+    fn part_from_hottest(&mut self, donor: Incarnation, group: GroupId) {
+        let mut shards = self.movable(donor, group);
+        let hottest = least(shards.iter().copied(), |shard| -self.need(*shard));
+        shards.retain(|shard| Some(*shard) != hottest);
+        shards.sort_by_key(|shard| self.need(*shard) <= HOT_SHARD);
+        let (half, mut going) = (self.share(donor, group).need() / 2.0, 0.0);
+        shards.retain(|shard| {
+            let goes = going + self.need(*shard) / 2.0 < half;
+            going += if goes { self.need(*shard) } else { 0.0 };
+            goes
+        });
+        if going > IN_USE
+            && let Some(taker) = self.taker(donor, &shards, f32::INFINITY)
+        {
+            self.give(Reason::Split, donor, taker, shards);
+        }
+    }
+
+    /// With their CPU, the busiest first.
+    fn groups_in_use(&self, node: Incarnation) -> Vec<(GroupId, f32)> {
+        let shares =
+            self.tallies[&node].groups.iter().filter(|(_, it)| it.cpu > IN_USE && !it.movable.is_empty());
+        let mut groups = Vec::from_iter(shares.map(|(group, share)| (*group, share.cpu)));
+        groups.sort_by(|a, b| b.1.total_cmp(&a.1));
+        groups
+    }
+
+    /// The node on which these shards of one group would wait least while it takes them up, if that is clearly less than they do.
+    fn taker(&self, donor: Incarnation, shards: &[ShardId], their_delay: f32) -> Option<Incarnation> {
+        let (group, need) = (shards.first()?.group(), shards.iter().map(|it| self.need(*it)).sum::<f32>());
+        let may_merge = self.holders(group).len() > self.group_width
+            || shards.len() < self.share(donor, group).shards as usize;
+        // Emptying a slow machine takes cores from the region, which only one with prompt nodes can spare.
+        let is_overloaded = delay_at(self.tallies[&donor].busy()) > self.region_of(donor).bar_for_load();
+        let most = (their_delay / MARGIN).min(if is_overloaded { self.bar(donor) } else { TARGET });
+        let outlook = |node: Incarnation| {
+            let tally = &self.tallies[&node];
+            // It may take several groups in one plan, while it can start them soon.
+            let is_free = self.is_still(node) || (tally.arriving > 0.0 && !tally.is_releasing);
+            let delay_with = |cpu: f32| delay_at(tally.needed_with(cpu)) + self.delays.slowness(node);
+            let work = || tally.arriving + self.work(donor, group, shards.len(), node);
+            (node != donor
+                && is_free
+                && tally.arriving / tally.cores < TAKE_UP_SECONDS / 2.0
+                && !self.is_strained(node)
+                && (may_merge || !self.runs_group(node, group))
+                && tally.needed_with(need) <= FULL
+                && delay_with(need) <= most
+                && self.has_memory_for(node, &[donor], group))
+            .then(|| (node, delay_with(need + work() / TAKE_UP_SECONDS)))
+        };
+        let outlooks = self.allowed(group, &self.fit, false).into_iter().filter_map(outlook);
+        least(outlooks, |(_, delay)| *delay).map(|(node, _)| node)
+    }
+}
