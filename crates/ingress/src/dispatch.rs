@@ -48,7 +48,8 @@ impl Ingress {
                 return Box::pin(self.forward(&node, &target, request)).await;
             }
             if routing.may_forward(&target)
-                && let Some(node) = Box::pin(routing.choose(&target, rate, &self.admission)).await?
+                && let lane = Lane::of(target.function, request.method(), request.uri().path())
+                && let Some(node) = Box::pin(routing.choose(&target, lane, rate, &self.admission)).await?
             {
                 return Box::pin(self.forward(&node, &target, request)).await;
             }
@@ -104,6 +105,6 @@ impl Ingress {
         if let Some(start) = self.runtimes.replacement(function, version).filter(|_| depth == 0) {
             Box::pin(self.admission.wait_for(start)).await;
         }
-        self.admission.admit(tenant, lane, run).await
+        self.admission.admit(tenant, lane, version, run).await
     }
 }

@@ -30,6 +30,7 @@ use leasehold_timing::{Phase, Timer};
 
 use crate::{
     Ingress,
+    admission::Lane,
     client::ray_of,
     envelope::{Envelope, to_header},
     late_news::{self, Entries, LateNews},
@@ -137,7 +138,9 @@ async fn run(
     let mut running = ingress.forwarder.kv_writes.hear(target.tenant.id, &kv_news);
     let entered = ingress.forwarder.entries.enter(target.tenant.id, &entry, &running);
     let timer = ray_of(&request).map(|ray| Timer::for_peer(ray.into(), Phase::Routing));
-    let mut response = match Timer::time(timer, ingress.run_here(&target, request)).await {
+    let lane = Lane::of(function, request.method(), request.uri().path());
+    let answer = Timer::time(timer, ingress.run_here(&target, request)).await;
+    let mut response = match ingress.admission.settle(lane, answer) {
         // With no body, the sender has nothing to cancel.
         Err(Refusal::Overloaded { retry_seconds }) => {
             (StatusCode::SERVICE_UNAVAILABLE, [(SHED, HeaderValue::from(retry_seconds))]).into_response()

@@ -46,7 +46,7 @@ use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
 use crate::{
-    admission::Admission,
+    admission::{Admission, Lane},
     client::{ClientIdentifier, RAY, is_local},
     encoding::Accepted,
     forward::Forwarder,
@@ -182,7 +182,8 @@ impl Ingress {
                     }
                     (tally.tenant, tally.function) = (Some(target.tenant.clone()), Some(target.function));
                     let rate = attempt.insert(self.routing.traffic.arrive(&self.member, &target)).rate;
-                    self.admission.settle(target.function, self.dispatch(target, rate, request).await)
+                    let lane = Lane::of(target.function, request.method(), request.uri().path());
+                    self.admission.settle(lane, self.dispatch(target, rate, request).await)
                 }
                 Destination::Origin(id, origin) => {
                     tally.tenant = self.member.catalog().tenant(id).cloned();

@@ -16,7 +16,7 @@ use crate::{
 /// For a tenant, each second: of failures, and again of the rest.
 const STREAM_BYTES: usize = 1 << 20;
 /// In an overload these are all alike, and would crowd out the failures that tell more.
-const MOST_SHED: u32 = 100;
+const MOST_SHED: u32 = 10;
 const ASIDE_BYTES: usize = 512 << 10;
 /// What a line that is set aside weighs besides its text.
 const ENTRY_BYTES: usize = 300;
@@ -208,7 +208,7 @@ mod tests {
             book.keep(true, || line(3, "failed"));
         });
         let [failures, rest, dropped] = take(&gathered, 1000);
-        assert_eq!((failures, rest + dropped), (100 + 1 + 1, 2000 + 19_900));
+        assert_eq!((failures, rest + dropped), (10 + 1 + 1, 2000 + 19_990));
         assert!((900..1100).contains(&rest));
     }
 }

@@ -9,7 +9,7 @@ const WORDS: usize = 8;
 
 /// The default is the kind of whatever has neither a method nor a route.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Kind(u32);
+pub struct Kind(pub u32);
 
 impl Kind {
     /// That of an RPC.

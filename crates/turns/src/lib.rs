@@ -2,7 +2,7 @@
 //!
 //! | Where | A turn is | Parties | Their lanes |
 //! | --- | --- | --- | --- |
-//! | A node's door | A request that runs | Tenants | Functions, by the first part of the path |
+//! | A node's door | A request that runs | Tenants | Functions, by [`Kind`] |
 //! | A caller, for each owner and tenant | A call that is sent and has not started | One | Objects |
 //! | A busy object | A call that is being handed to its process | Handlers, and other objects | One |
 //!
@@ -19,7 +19,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 pub use kind::Kind;
 use parking_lot::Mutex;
-pub use rules::{MOST_WAITING, Name, SHORT_WAIT};
+pub use rules::{MOST_WAITING, Name, PARKED_AN_OPEN, SHORT_WAIT};
 use rules::{Rules, Stage};
 use tokio::{
     sync::{Notify, oneshot},
@@ -61,6 +61,16 @@ impl<Party: Name, Lane: Name> Queue<Party, Lane> {
 
     pub fn is_idle(&self) -> bool {
         self.0.rules.lock().is_idle()
+    }
+
+    /// Refuses one that has yet to come, if its party is overloaded and its lane has waiters enough.
+    pub fn turns_away(&self, key: (Party, Lane)) -> bool {
+        let (now, mut rules) = (Instant::now(), self.0.rules.lock());
+        let has_enough = rules.has_enough(key, now);
+        if has_enough {
+            rules.lose(key.0, false, now);
+        }
+        has_enough
     }
 
     /// Waits for a turn, while the party has under `most_open`. `None` is a refusal.
@@ -112,9 +122,24 @@ impl<Party: Name, Lane: Name> Queue<Party, Lane> {
 impl<Party: Name, Lane: Name> Turn<Party, Lane> {
     /// Gives the turn back, and keeps the part of the party's limit.
     pub fn step_aside(&mut self) {
-        if std::mem::replace(&mut self.stage, Stage::Open) == Stage::Running {
+        if self.stage == Stage::Running {
+            self.stage = Stage::Open;
             self.queue.change(|rules| rules.step_aside(self.key));
         }
+    }
+
+    /// Gives that part back too, since its work only waits. Says whether there was room: a party may park
+    /// [`PARKED_AN_OPEN`] times its limit. The lanes that hold them are then refused, and the others go on.
+    pub fn park(&mut self) -> bool {
+        self.step_aside();
+        if self.stage == Stage::Open {
+            self.queue.change(|rules| {
+                if rules.park(self.key) {
+                    self.stage = Stage::Parked;
+                }
+            });
+        }
+        self.stage == Stage::Parked
     }
 
     /// Steps aside when `work` ends, or has taken `hold`. Work that is stuck must not keep others out.
@@ -133,9 +158,11 @@ impl<Party: Name, Lane: Name> Turn<Party, Lane> {
         self.queue.0.rules.lock().quickest(self.key)
     }
 
-    /// Says how long its work took to succeed.
+    /// Says how long its work took to succeed. That of work which only waited says nothing.
     pub fn took(&self, time: Duration) {
-        self.queue.0.rules.lock().took(self.key, time);
+        if self.stage != Stage::Parked {
+            self.queue.0.rules.lock().took(self.key, time);
+        }
     }
 }
 
@@ -145,7 +172,7 @@ impl<Party: Name, Lane: Name> Drop for Turn<Party, Lane> {
             Stage::Waiting(_) => self.arrived.elapsed(),
             // If these didn't count, each that left would start the next, just before that one left too.
             Stage::Running => self.promoted - self.arrived,
-            Stage::Open => Duration::ZERO,
+            Stage::Open | Stage::Parked => Duration::ZERO,
         };
         let mut begins_overload = false;
         self.queue.change(|rules| {

@@ -15,8 +15,14 @@ const STUCK: Duration = Duration::from_secs(3);
 /// a turn, there must also be one for so many of those that remain.
 const LEAST_LOST: usize = 4;
 const WAITING_PER_LOST: usize = 32;
-/// For one party. Further ones are refused at once.
+/// For one party. Further ones are refused at once, but for as many again in lanes that have no crowd.
 pub const MOST_WAITING: usize = 8192;
+/// A party may have so many parked for each that it may have open.
+pub const PARKED_AN_OPEN: usize = 16;
+/// A lane has a crowd once it holds one in so many of what its party may. A crowd over every [kind](crate::Kind) still has one in each.
+const MOST_LANES: usize = 512;
+/// So many waiters keep a lane's turns in use.
+const ENOUGH_WAITING: usize = 2;
 
 pub trait Name: Copy + Eq + Hash {}
 
@@ -30,6 +36,8 @@ pub enum Stage {
     Running,
     /// It has given its turn back, and counts only toward its party's own limit.
     Open,
+    /// It only waits, and counts only toward its party's limit on those.
+    Parked,
 }
 
 pub struct Rules<Party, Lane, Waiter> {
@@ -50,6 +58,7 @@ struct Account {
     running: usize,
     /// It includes those that are running.
     open: usize,
+    parked: usize,
     served: u64,
     /// Where it stands among those that wait for a turn.
     rank: Option<Rank>,
@@ -95,6 +104,10 @@ impl<Lane, Waiter> Lanes<Lane, Waiter> {
         self.account.open >= self.most_open
     }
 
+    fn most_parked(&self) -> usize {
+        self.most_open.saturating_mul(PARKED_AN_OPEN)
+    }
+
     fn is_overloaded(&self, now: Instant) -> bool {
         let are_many =
             self.wasted >= LEAST_LOST || self.lost >= LEAST_LOST.max(self.waiting / WAITING_PER_LOST);
@@ -138,8 +151,15 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
         });
         party.most_open = most_open;
         let new = || Waiters { account: Account::new(clock), waiting: BTreeMap::new(), quickest: None };
-        let is_first = party.lanes.entry(key.1).or_insert_with(new).waiting.is_empty();
-        let has_room = party.waiting < MOST_WAITING;
+        let (most_parked, lane) = (party.most_parked(), party.lanes.entry(key.1).or_insert_with(new));
+        // Those that are on their way in must be able to park too, or they would fill the limit that other lanes need.
+        if party.account.parked + party.account.open + party.waiting >= most_parked
+            && lane.account.parked > most_parked / MOST_LANES
+        {
+            return None;
+        }
+        let (is_first, is_crowd) = (lane.waiting.is_empty(), lane.waiting.len() >= MOST_WAITING / MOST_LANES);
+        let has_room = party.waiting < if is_crowd { MOST_WAITING } else { 2 * MOST_WAITING };
         if is_first && self.may_start(key) {
             self.start(key, now);
             return Some(Stage::Running);
@@ -169,6 +189,14 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
         party.is_overloaded(now) || party.is_full() && now - party.last_start >= STUCK
     }
 
+    /// Whether one more in this lane would only wait to be refused, or have another refused.
+    pub fn has_enough(&self, (party, lane): (Party, Lane), now: Instant) -> bool {
+        self.parties.get(&party).is_some_and(|party| {
+            party.is_overloaded(now)
+                && party.lanes.get(&lane).is_some_and(|it| it.waiting.len() >= ENOUGH_WAITING)
+        })
+    }
+
     /// Notes that one has waited in vain: it is refused, or whoever wanted it has gone. Says whether that begins an overload.
     pub fn lose(&mut self, party: Party, had_turn: bool, now: Instant) -> bool {
         let party = self.parties.get_mut(&party).expect("it has not left");
@@ -184,7 +212,22 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
         self.edit(key, |party, lane| [&mut party.account, &mut lane.account].map(|it| it.running -= 1));
     }
 
+    /// From [`Stage::Open`] to [`Stage::Parked`], if its party has room.
+    pub fn park(&mut self, key: (Party, Lane)) -> bool {
+        self.edit(key, |party, lane| {
+            let has_room = party.account.parked < party.most_parked();
+            for it in [&mut party.account, &mut lane.account].into_iter().filter(|_| has_room) {
+                (it.open, it.parked) = (it.open - 1, it.parked + 1);
+            }
+            has_room
+        })
+    }
+
     pub fn leave(&mut self, key: (Party, Lane), stage: Stage) {
+        if stage == Stage::Parked {
+            self.edit(key, |party, lane| [&mut party.account, &mut lane.account].map(|it| it.parked -= 1));
+            return;
+        }
         if let Stage::Waiting(number) = stage
             && self
                 .edit(key, |party, lane| lane.waiting.remove(&number).map(|_| party.waiting -= 1))
@@ -242,7 +285,8 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
         let mut lane = party.lanes.remove(&key.1).expect("it has not left");
         let changed = change(party, &mut lane);
         lane.account.stand(key.1, !lane.waiting.is_empty(), &mut party.next);
-        party.lanes.extend((lane.account.open + lane.waiting.len() > 0).then_some((key.1, lane)));
+        let is_in_use = lane.account.open + lane.account.parked + lane.waiting.len() > 0;
+        party.lanes.extend(is_in_use.then_some((key.1, lane)));
         let waits = party.waiting > 0 && !party.is_full();
         party.account.stand(key.0, waits, &mut self.next);
         if party.lanes.is_empty() {

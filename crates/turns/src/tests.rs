@@ -154,13 +154,42 @@ async fn a_party_at_its_own_limit_waits_only_while_there_is_hope() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_queue_refuses_at_once() {
+async fn a_full_queue_refuses_its_crowd_at_once_and_lets_a_rare_lane_wait() {
     let server = Server::new(1);
     let _first = server.take((0, 0)).await;
-    let late = async {
+    let late = async |lane| {
         sleep(MS).await;
-        timeout(MS, server.serve((0, 1))).await
+        timeout(MS, server.serve((0, lane))).await.ok()
     };
-    let (_, late) = tokio::join!(server.offer((0, 0), MOST_WAITING as u32, Duration::ZERO, 9 * MS), late);
-    assert_eq!(late, Ok(None));
+    let crowd = server.offer((0, 0), MOST_WAITING as u32, Duration::ZERO, 9 * MS);
+    let (_, common, rare) = tokio::join!(crowd, late(0), late(1));
+    assert_eq!([common, rare], [Some(None), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_parked_keep_out_only_their_own_lane_and_only_past_their_own_limit() {
+    let (server, mut parked) = (Server::new(2), Vec::new());
+    while let Some(mut turn) = server.queue.enter((0, 0), 2, |_| false).await {
+        assert!(turn.park());
+        parked.push(turn);
+    }
+    assert_eq!(parked.len(), 2 * PARKED_AN_OPEN);
+    assert_eq!(server.serve((0, 1)).await, Some(5 * MS));
+    assert!(!server.take((0, 1)).await.park());
+    parked.pop();
+    assert_eq!(server.serve((0, 0)).await, Some(5 * MS));
+    parked.clear();
+    assert!(server.queue.is_idle() && server.queue.running() == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_overloaded_lane_turns_away_those_that_have_yet_to_come() {
+    let server = Server::new(usize::MAX);
+    let at = async |millis| {
+        sleep(millis * MS).await;
+        [(0, 0), (0, 1), (1, 0)].map(|key| server.queue.turns_away(key))
+    };
+    let (_, burst, overload, after) =
+        tokio::join!(server.offer((0, 0), 5000, MS, IMPATIENT), at(1000), at(4000), at(5600));
+    assert_eq!([burst, overload, after], [[false; 3], [true, false, false], [false; 3]]);
 }

@@ -16,6 +16,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::RwLock;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use rustix::io::Errno;
 use tokio::net::TcpStream;
 use tower::util::MapResponse;
 
@@ -220,6 +221,9 @@ impl Balancer {
         let request = builder.header(HOST, &request.host).body(body).expect("a workload's request");
         let exchange = async {
             let response = self.client.request(request).await;
+            if response.as_ref().is_err_and(|error| is_out_of_descriptors(error)) {
+                return Ok(Attempt::Unsent("the client has no descriptor to spare".into()));
+            }
             let response = response
                 .map_err(|e| if e.is_connect() { Attempt::Unsent(cause(&e)) } else { failed(cause(&e)) })?;
             let (head, body) = response.into_parts();
@@ -244,6 +248,12 @@ fn reset_on_close(stream: Stream) -> Stream {
     // It fails only for a connection that has already ended.
     let _ = stream.inner().set_zero_linger();
     stream
+}
+
+/// That is no fault of the node's.
+fn is_out_of_descriptors(error: &(dyn Error + 'static)) -> bool {
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    errno == Some(Errno::MFILE) || error.source().is_some_and(is_out_of_descriptors)
 }
 
 fn cause(error: &dyn Error) -> String {

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use axum::response::Response;
+use axum::{body::HttpBody, response::Response};
 use http::{Method, Uri};
 use leasehold_model::{Delay, FunctionId, TenantId, VersionId, catalog::Tenant};
 use leasehold_runtime::{Expected, Request, Runtimes};
@@ -26,7 +26,7 @@ use swamped::Swamped;
 use throttle::Throttle;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{refusal::Refusal, unsent::Unsent};
@@ -47,7 +47,7 @@ const FULL_WEIGHT: f32 = 0.6;
 const SLOW: u32 = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
-/// The node that the request came in at decides how long its client should stay away.
+/// [`Admission::settle`] decides how long the client should stay away.
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_seconds: 1 };
 const NOT_FORWARDED: Refusal = Refusal::Overloaded { retry_seconds: 0 };
 
@@ -55,7 +55,7 @@ type Answer = Result<Response, Refusal>;
 
 /// A function's requests of one kind. Those that wait for an object then keep none of its other kinds out.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Lane(FunctionId, Kind);
+pub(crate) struct Lane(pub FunctionId, pub Kind);
 
 impl Lane {
     pub fn of(function: FunctionId, method: &Method, path: &str) -> Self {
@@ -88,12 +88,14 @@ struct Shared {
     queue: Queue<TenantId, Lane>,
     is_delayed: AtomicBool,
     throttle: Mutex<Throttle>,
-    /// Whether the throttle knows of any function.
+    /// Whether the throttle knows of any lane.
     is_shedding: AtomicBool,
     swamped: Swamped,
     /// For requests that wait for a deploy's new process, or for their refusal.
     room_to_wait: Semaphore,
     weight: Box<dyn Fn(TenantId) -> f32 + Send + Sync>,
+    /// Whether the version's requests may be waiting for its processes.
+    has_queue: Box<dyn Fn(VersionId) -> bool + Send + Sync>,
 }
 
 pub(crate) struct Admission(Arc<Shared>);
@@ -106,7 +108,11 @@ fn next_turns(turns: usize, cores: usize, is_delayed: bool, running: usize) -> u
 }
 
 impl Shared {
-    fn new(turns: usize, weight: impl Fn(TenantId) -> f32 + Send + Sync + 'static) -> Arc<Self> {
+    fn new(
+        turns: usize,
+        weight: impl Fn(TenantId) -> f32 + Send + Sync + 'static,
+        has_queue: impl Fn(VersionId) -> bool + Send + Sync + 'static,
+    ) -> Arc<Self> {
         Arc::new(Self {
             queue: Queue::new(turns),
             is_delayed: false.into(),
@@ -115,6 +121,7 @@ impl Shared {
             swamped: Swamped::default(),
             room_to_wait: Semaphore::new(2 * MOST_WAITING),
             weight: Box::new(weight),
+            has_queue: Box::new(has_queue),
         })
     }
 
@@ -124,6 +131,25 @@ impl Shared {
         }
         let hold = MOST_HOLD.mul_f32((self.weight)(tenant) / FULL_WEIGHT).clamp(LEAST_HOLD, MOST_HOLD);
         if hold > MOST_HOLD / 2 { hold.max(turn.quickest() * SLOW) } else { hold }
+    }
+
+    /// A request that lasts while its function's processes have no queue is only waiting, as a long poll or an event stream is.
+    fn park_once_it_only_waits(
+        self: &Arc<Self>,
+        turn: &Arc<Mutex<Turn<TenantId, Lane>>>,
+        version: VersionId,
+    ) {
+        let (shared, turn) = (self.clone(), Arc::downgrade(turn));
+        leasehold_tasks::spawn(async move {
+            loop {
+                let had_queue = (shared.has_queue)(version);
+                sleep(HOLD).await;
+                let Some(turn) = turn.upgrade() else { return };
+                if !had_queue && !(shared.has_queue)(version) && turn.lock().park() {
+                    return;
+                }
+            }
+        });
     }
 
     fn adjust(&self, turns: &mut usize, cores: usize, is_delayed: bool) {
@@ -137,16 +163,21 @@ impl Admission {
     pub fn start(runtimes: Runtimes) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let mut turns = USUAL_TURNS * cores;
-        let measured = runtimes.clone();
-        let shared = Shared::new(turns, move |tenant| measured.weight(tenant));
+        let (weighed, probed) = (runtimes.clone(), runtimes.clone());
+        let shared = Shared::new(
+            turns,
+            move |tenant| weighed.weight(tenant),
+            move |version| probed.has_queue(version, HOLD),
+        );
         let watched = Arc::downgrade(&shared);
         // A thread of its own, so that it keeps time when the tasks are behind.
         std::thread::spawn(move || {
             while let Some(shared) = watched.upgrade() {
                 // Not `is_high`, which lingers: the turns must grow again as soon as cores fall idle.
-                shared.adjust(&mut turns, cores, runtimes.core_delay().wait() > Delay::TARGET);
+                let delay = runtimes.core_delay();
+                shared.adjust(&mut turns, cores, delay.wait() > Delay::TARGET);
                 let mut throttle = shared.throttle.lock();
-                throttle.tick();
+                throttle.tick(delay.is_high);
                 shared.is_shedding.store(throttle.is_in_use(), Relaxed);
                 runtimes.set_overloaded(throttle.has_crowd());
                 drop(throttle);
@@ -159,8 +190,8 @@ impl Admission {
 
     /// Refuses to send a request on to another node, if it would probably be refused there. As at the door,
     /// a refusal comes late, or clients that retry at once would take the cores that could serve them.
-    pub async fn before_forwarding(&self, function: FunctionId) -> Result<(), Refusal> {
-        let passes = || !self.0.is_shedding.load(Relaxed) || self.0.throttle.lock().pass(function);
+    pub async fn before_forwarding(&self, lane: Lane) -> Result<(), Refusal> {
+        let passes = || !self.0.is_shedding.load(Relaxed) || self.0.throttle.lock().pass(lane);
         if passes() {
             return Ok(());
         }
@@ -182,18 +213,26 @@ impl Admission {
         self.0.swamped.learn(lane, url, fates::of(ray), self.0.is_delayed.load(Relaxed));
     }
 
-    /// Learns from the answer to a client's request, wherever that ran, and says when a refused client should return.
-    pub fn settle(&self, function: FunctionId, answer: Answer) -> Answer {
-        if let Err(refusal @ Refusal::Overloaded { .. }) = answer {
-            let mut throttle = self.0.throttle.lock();
-            self.0.is_shedding.store(true, Relaxed);
-            let longest = throttle.refused(function, refusal != NOT_FORWARDED);
-            return Err(Refusal::Overloaded { retry_seconds: rand::random_range(longest / 2 + 1..=longest) });
+    /// Refuses a request that another node only offers, if it would be refused once it had been sent. Gives the seconds for its client to wait.
+    pub fn turn_away(&self, tenant: TenantId, lane: Lane) -> Option<u16> {
+        self.0.queue.turns_away((tenant, lane)).then(|| self.refused(lane, 1))
+    }
+
+    /// Learns from the answer to a request that came in or ran here, and says when a refused client should return.
+    pub fn settle(&self, lane: Lane, answer: Answer) -> Answer {
+        if let Err(Refusal::Overloaded { retry_seconds }) = answer {
+            return Err(Refusal::Overloaded { retry_seconds: self.refused(lane, retry_seconds) });
         }
         if self.0.is_shedding.load(Relaxed) {
-            self.0.throttle.lock().answered(function);
+            self.0.throttle.lock().answered(lane);
         }
         answer
+    }
+
+    fn refused(&self, lane: Lane, told_seconds: u16) -> u16 {
+        let mut throttle = self.0.throttle.lock();
+        self.0.is_shedding.store(true, Relaxed);
+        throttle.refused(lane, told_seconds)
     }
 
     /// Waits for the process of a function's new version. With a turn, requests would use up their tenant's limit meanwhile.
@@ -208,18 +247,28 @@ impl Admission {
         &self,
         tenant: &Tenant,
         lane: Lane,
-        work: impl Future<Output = Answer> + Unpin,
+        version: VersionId,
+        mut work: impl Future<Output = Answer> + Unpin,
     ) -> Answer {
         let (key, limit) = ((tenant.id, lane), tenant.limits.concurrent_requests as usize);
         let mut turn =
             self.0.queue.enter(key, limit, |waited| waited > LONGEST_WAIT).await.ok_or(OVERLOADED)?;
         let (start, hold) = (Instant::now(), self.0.hold(tenant.id, &turn));
-        let response = turn.during(hold, work).await?;
+        let early = timeout(hold, &mut work).await.ok();
+        turn.step_aside();
+        let (turn, is_slow) = (Arc::new(Mutex::new(turn)), early.is_none());
+        if is_slow {
+            self.0.park_once_it_only_waits(&turn, version);
+        }
+        let response = if let Some(answer) = early { answer } else { work.await }?;
+        if !is_slow && response.body().size_hint().exact().is_none() {
+            self.0.park_once_it_only_waits(&turn, version);
+        }
         if !response.status().is_server_error() {
-            turn.took(start.elapsed());
+            turn.lock().took(start.elapsed());
         }
         // A streamed answer holds its process's connection until its end.
-        Ok(response.map(|body| Unsent::track(body, Arc::new(turn))))
+        Ok(response.map(|body| Unsent::track(body, turn)))
     }
 }
 

@@ -56,7 +56,7 @@ impl State {
             .zip(words)
             .for_each(|(common, word)| *common = word.filter(|_| *common == word));
         crowd.refused += 1;
-        self.throttle.refused(lane, true);
+        self.throttle.refused(lane, 1);
     }
 
     fn is_in_crowd(&self, lane: Lane, url: &Uri) -> bool {
@@ -95,7 +95,7 @@ impl Swamped {
 
     pub fn tick(&self) {
         let State { throttle, crowds } = &mut *self.state.lock();
-        throttle.tick();
+        throttle.tick(false);
         crowds.retain(|lane, _| throttle.holds(lane));
         self.is_in_use.store(throttle.is_in_use(), Relaxed);
     }

@@ -1,5 +1,10 @@
-use std::{pin::pin, sync::OnceLock};
+use std::{
+    future::{pending, ready},
+    pin::pin,
+    sync::OnceLock,
+};
 
+use axum::body::Body;
 use futures::future::join_all;
 use leasehold_model::GroupId;
 
@@ -8,10 +13,12 @@ use super::*;
 const CORES: usize = 4;
 const MS: Duration = Duration::from_millis(1);
 const COMPUTING: u8 = 0;
+const PROMPT: VersionId = VersionId([0; 16]);
+const QUEUED: VersionId = VersionId([1; 16]);
 
 fn door(is_delayed: bool, weight: fn(TenantId) -> f32) -> Arc<Admission> {
     let mut turns = USUAL_TURNS * CORES;
-    let shared = Shared::new(turns, weight);
+    let shared = Shared::new(turns, weight, |version| version == QUEUED);
     let door = Admission(shared.clone());
     tokio::spawn(async move {
         loop {
@@ -44,6 +51,7 @@ async fn offer(
             door.admit(
                 &tenant,
                 Lane::of(FunctionId([function; 16]), &Method::GET, &format!("/api/{number}")),
+                PROMPT,
                 handler,
             )
             .await
@@ -59,7 +67,7 @@ fn longest(waits: Vec<Option<Duration>>) -> Duration {
 }
 
 #[test]
-fn turns_are_few_only_while_the_processors_is_delayed() {
+fn turns_are_few_only_while_the_node_is_delayed() {
     let after_a_second = |turns, is_delayed| (0..10).fold(turns, |it, _| next_turns(it, 4, is_delayed, it));
     assert_eq!(after_a_second(4 * USUAL_TURNS, true), 4 * LEAST_TURNS);
     assert!(after_a_second(4 * LEAST_TURNS, false) > 5000);
@@ -89,13 +97,49 @@ async fn requests_that_are_stuck_keep_no_other_path_of_their_function_waiting() 
     let other = async {
         sleep(3000 * MS).await;
         let (tenant, arrived) = (Tenant::new(TenantId([0; 16]), "a", GroupId(0)), Instant::now());
-        let (lane, handler) = (
-            Lane::of(FunctionId([0; 16]), &Method::GET, "/health"),
-            std::future::ready(Ok(Response::default())),
-        );
-        door.admit(&tenant, lane, handler).await.ok().map(|_| arrived.elapsed())
+        let (lane, handler) =
+            (Lane::of(FunctionId([0; 16]), &Method::GET, "/health"), ready(Ok(Response::default())));
+        door.admit(&tenant, lane, PROMPT, handler).await.ok().map(|_| arrived.elapsed())
     };
     let (stuck, other) = tokio::join!(offer(&door, 2000, |_| 0, 60_000 * MS), other);
     assert!(stuck.contains(&None));
     assert_eq!(other, Some(Duration::ZERO));
+}
+
+/// Gives how many of 3,000 requests that never end get in, under a limit of 100, and whether another kind then does.
+async fn fill(version: VersionId, is_streamed: bool) -> (usize, bool) {
+    let (door, mut tenant) = (door(false, |_| 0.1), Tenant::new(TenantId([0; 16]), "a", GroupId(0)));
+    tenant.limits.concurrent_requests = 100;
+    let (lane, inside) = (|method| Lane::of(FunctionId([0; 16]), &method, "/room"), Mutex::new(0));
+    let wait = async |number| {
+        sleep(10 * MS * number).await;
+        let handler = pin!(async {
+            *inside.lock() += 1;
+            if !is_streamed {
+                pending::<()>().await;
+            }
+            Ok(Response::new(Body::from_stream(futures::stream::pending::<std::io::Result<Vec<u8>>>())))
+        });
+        if let Ok(_response) = door.admit(&tenant, lane(Method::GET), version, handler).await {
+            pending::<()>().await;
+        }
+    };
+    let write = async {
+        sleep(40_000 * MS).await;
+        let write = door.admit(&tenant, lane(Method::POST), version, ready(Ok(Response::default())));
+        let is_served = timeout(MS, write).await.is_ok_and(|it| it.is_ok());
+        (*inside.lock(), is_served)
+    };
+    tokio::select! {
+        _ = join_all((0..3000).map(wait)) => unreachable!("some never end"),
+        outcome = write => outcome,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_and_streams_take_no_place_unless_their_process_has_a_queue() {
+    for is_streamed in [false, true] {
+        assert_eq!(fill(PROMPT, is_streamed).await, (1600, true));
+        assert_eq!(fill(QUEUED, is_streamed).await, (100, false));
+    }
 }

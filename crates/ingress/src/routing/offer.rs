@@ -10,10 +10,11 @@ use std::{
 };
 
 use axum::{body::Body, extract::State, response::IntoResponse};
-use http::{HeaderMap, Request, StatusCode};
+use http::{HeaderMap, HeaderValue, Request, StatusCode};
 use leasehold_control::Node;
 use leasehold_model::{Delay, FunctionId, VersionId};
 use leasehold_runtime::RunError;
+use leasehold_turns::Kind;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
@@ -21,7 +22,7 @@ use super::{
     Routing,
     plan::{Favour, Means},
 };
-use crate::{Ingress, envelope::to_header, resolve::Target};
+use crate::{Ingress, admission::Lane, envelope::to_header, resolve::Target};
 
 pub(crate) const READY_PATH: &str = "/ingress/ready";
 const OFFER: &str = "leasehold-offer";
@@ -31,6 +32,8 @@ const HAS_ROOM: &str = "leasehold-has-room";
 const STARTING: StatusCode = StatusCode::ACCEPTED;
 /// It won't run this function, though it may well serve others.
 const NO_PROCESS: StatusCode = StatusCode::INSUFFICIENT_STORAGE;
+/// Its door would refuse the request. The value is the seconds for the client to wait.
+const TURNED_AWAY: &str = "leasehold-turned-away";
 /// Long enough to connect across regions.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the other node may wait for its process before it replies, each time that it is asked. The first is
@@ -45,6 +48,9 @@ pub(super) struct Offer {
     /// A node that doesn't read `Format::V0_6` would overlook it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub favour: Option<Favour>,
+    /// The request's [`Kind`], if it may be turned away.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -64,6 +70,9 @@ pub(super) enum Verdict {
     Ready,
     Starting,
     Declined,
+    TurnedAway {
+        retry_seconds: u16,
+    },
     /// It can't be reached, or takes no requests.
     Gone,
     /// It may be silent, or swamped. So may this node.
@@ -94,6 +103,9 @@ impl Routing {
             Ok(Err(_)) => unanswered(Verdict::Gone),
             Ok(Ok(response)) => Answer {
                 verdict: match response.status() {
+                    _ if let Some(retry_seconds) = from_header(response.headers(), TURNED_AWAY) => {
+                        Verdict::TurnedAway { retry_seconds }
+                    }
                     STARTING => Verdict::Starting,
                     NO_PROCESS => Verdict::Declined,
                     status if status.is_success() => Verdict::Ready,
@@ -161,12 +173,16 @@ impl Routing {
 
 pub(crate) async fn ready(State(ingress): State<Arc<Ingress>>, headers: HeaderMap) -> impl IntoResponse {
     let Routing { member, runtimes, .. } = &*ingress.routing;
-    let (mut status, mut condition) = (StatusCode::OK, Condition::default());
+    let (mut status, mut condition, mut retry_seconds) = (StatusCode::OK, Condition::default(), None);
     match from_header::<Offer>(&headers, OFFER).filter(|_| ingress.takes_forwarded()) {
         Some(offer) => match ingress.target_of(offer.function, offer.version) {
             Some(target) => {
                 condition.is_crowded = ingress.routing.is_crowded(&offer);
-                status = ingress.routing.consider(&offer, &target, condition.is_crowded).await;
+                let lane = offer.kind.map(|kind| Lane(offer.function, Kind(kind)));
+                retry_seconds = lane.and_then(|lane| ingress.admission.turn_away(target.tenant.id, lane));
+                if retry_seconds.is_none() {
+                    status = ingress.routing.consider(&offer, &target, condition.is_crowded).await;
+                }
             }
             None if offer.favour.is_some() => status = NO_PROCESS,
             None => {}
@@ -181,5 +197,6 @@ pub(crate) async fn ready(State(ingress): State<Arc<Ingress>>, headers: HeaderMa
     condition.delay = runtimes.core_delay();
     condition.delay.micros -= condition.delay.micros % 1000;
     let condition = [(CONDITION, to_header(&condition).expect("it is plain text"))];
-    (status, (!runtimes.is_full()).then_some([(HAS_ROOM, "1")]), condition, ())
+    let turned_away = retry_seconds.map(|seconds| [(TURNED_AWAY, HeaderValue::from(seconds))]);
+    (status, (!runtimes.is_full()).then_some([(HAS_ROOM, "1")]), condition, turned_away, ())
 }

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_control::Node;
 use leasehold_model::{Delay, Format};
 use leasehold_timing::Phase;
+use leasehold_turns::{Kind, SHORT_WAIT};
 use metrics::counter;
 
 use super::{
@@ -20,7 +21,11 @@ use super::{
     offer::{Offer, Verdict, WAITS_MS},
     plan::{Favour, arrange},
 };
-use crate::{admission::Admission, refusal::Refusal, resolve::Target};
+use crate::{
+    admission::{Admission, Lane},
+    refusal::Refusal,
+    resolve::Target,
+};
 
 /// In a smaller region a node keeps the functions that belong on it, and stays ready, however it lags. Its peers are too few
 /// to tell its slowness from the region's, or to take its part, and too few for overflow to wander among.
@@ -36,6 +41,10 @@ enum Outcome {
     Busy,
     /// It lives, but answers late while this node or the region is slow too. Another would do no better.
     Swamped,
+    /// Its door has more of the request's kind than it can run.
+    TurnedAway {
+        retry_seconds: u16,
+    },
     /// It is crowded or lags, which the plan didn't know.
     News,
 }
@@ -44,6 +53,8 @@ enum Outcome {
 struct Search<'a> {
     routing: &'a Routing,
     target: &'a Target,
+    /// Without it, the request is not turned away.
+    kind: Option<Kind>,
     may_widen: Option<usize>,
     /// Whether another node would be asked first, if the one that is being asked turned out to lag.
     has_spares: bool,
@@ -59,6 +70,7 @@ impl Routing {
     pub async fn choose(
         &self,
         target: &Target,
+        lane: Lane,
         rate: Rate,
         admission: &Admission,
     ) -> Result<Option<Arc<Node>>, Refusal> {
@@ -69,12 +81,12 @@ impl Routing {
         let mut homes = self.homes(target, rate, belongs_here);
         if matches!(homes.sites.first(), Some(Site::At(_))) {
             leasehold_timing::enter(Phase::Door);
-            admission.before_forwarding(target.function).await?;
+            admission.before_forwarding(lane).await?;
         }
         // A crowd's homes double each time, so this ends.
         let mut heeds_lag = true;
         let site = loop {
-            match self.follow(homes, target, heeds_lag).await? {
+            match self.follow(homes, target, lane, heeds_lag).await? {
                 Some(site) => break site,
                 None => (homes, heeds_lag) = (self.homes(target, rate, belongs_here), false),
             }
@@ -86,7 +98,7 @@ impl Routing {
 
     /// Another node for a request, if this one has lost a cut and that one can still reach every owner.
     pub async fn find_detour(&self, target: &Target) -> Option<Arc<Node>> {
-        let search = Search { routing: self, target, may_widen: None, has_spares: false };
+        let search = Search { routing: self, target, kind: None, may_widen: None, has_spares: false };
         for node in self.detours(target) {
             if let Outcome::Taken = search.offer(&node, None).await {
                 return Some(node);
@@ -96,7 +108,13 @@ impl Routing {
     }
 
     /// Gives no site if it has learnt something that calls for a new plan.
-    async fn follow(&self, homes: Homes, target: &Target, heeds_lag: bool) -> Result<Option<Site>, Refusal> {
+    async fn follow(
+        &self,
+        homes: Homes,
+        target: &Target,
+        Lane(_, kind): Lane,
+        heeds_lag: bool,
+    ) -> Result<Option<Site>, Refusal> {
         let Homes { sites, former, may_widen } = homes;
         let has_spares = heeds_lag && sites.iter().skip(1).any(|site| self.does_favours(site));
         let others = Vec::from_iter(sites.iter().cloned().chain(former.map(Site::At)));
@@ -113,7 +131,13 @@ impl Routing {
                 Site::At(node) if favour.is_none() || self.does_favours(&site) => node,
                 _ => continue,
             };
-            let search = Search { routing: self, target, may_widen, has_spares: has_spares && place == 0 };
+            let search = Search {
+                routing: self,
+                target,
+                kind: Some(kind),
+                may_widen,
+                has_spares: has_spares && place == 0,
+            };
             let outcome = tokio::select! {
                 biased;
                 outcome = search.offer(node, favour) => outcome,
@@ -125,6 +149,12 @@ impl Routing {
                 Outcome::Passed => {}
                 Outcome::Busy => at_most = Some(Favour::IF_IDLE),
                 Outcome::Swamped => break,
+                Outcome::TurnedAway { retry_seconds } => {
+                    // As at the door, a refusal comes late.
+                    leasehold_timing::enter(Phase::Door);
+                    tokio::time::sleep(SHORT_WAIT).await;
+                    return Err(Refusal::Overloaded { retry_seconds });
+                }
                 Outcome::News => return Ok(None),
             }
         }
@@ -175,7 +205,8 @@ fn diverted(site: Site, to: &'static str) -> Site {
 
 impl Search<'_> {
     fn terms(&self, wait_ms: u64, favour: Option<Favour>) -> Option<Offer> {
-        Some(Offer { function: self.target.function, version: self.target.version, wait_ms, favour })
+        let kind = self.kind.filter(|_| favour.is_none()).map(|kind| kind.0);
+        Some(Offer { function: self.target.function, version: self.target.version, wait_ms, favour, kind })
     }
 
     async fn offer(&self, node: &Arc<Node>, favour: Option<Favour>) -> Outcome {
@@ -202,7 +233,10 @@ impl Search<'_> {
                 || self.has_spares && favour.is_none() && routing.lag_of(&Site::At(node.clone())).is_some();
             outcome = match answer.verdict {
                 Verdict::Starting if has_widened && wait_ms == WAITS_MS[0] => return Outcome::News,
-                Verdict::Ready | Verdict::Starting if lags() => return Outcome::News,
+                Verdict::Ready | Verdict::Starting | Verdict::TurnedAway { .. } if lags() => {
+                    return Outcome::News;
+                }
+                Verdict::TurnedAway { retry_seconds } => return Outcome::TurnedAway { retry_seconds },
                 Verdict::Ready => {
                     if answer.has_room && routing.runtimes.is_locked_out() {
                         routing.member.defer_to_peers();

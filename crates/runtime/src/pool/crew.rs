@@ -100,7 +100,7 @@ impl Crew {
         self.runners.iter().filter(|runner| !runner.hosts_objects())
     }
 
-    fn receptions(&self) -> impl Iterator<Item = &Arc<Reception>> {
+    pub fn receptions(&self) -> impl Iterator<Item = &Arc<Reception>> {
         self.stateless().filter_map(|runner| runner.reception.get())
     }
 

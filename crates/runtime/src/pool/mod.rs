@@ -33,6 +33,7 @@ mod start;
 use std::{
     collections::HashMap,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 pub use arrears::Expected;
@@ -100,6 +101,15 @@ impl Pool {
         let crew = crew.lock();
         let runner = crew.starting().filter(|_| !crew.is_warm())?.clone();
         Some(async move { _ = runner.process.wait().await })
+    }
+
+    /// Whether visitors' requests are waiting for their first process, or for longer than `most` in any.
+    pub fn has_queue(&self, version: VersionId, most: Duration) -> bool {
+        self.known_crew((version, Role::VISITORS)).is_some_and(|crew| {
+            let crew = crew.lock();
+            let mut delays = crew.receptions().map(|it| self.delays.at(it.life().id));
+            !crew.is_warm() && crew.starting().is_some() || delays.any(|delay| delay > most)
+        })
     }
 
     /// Whether visitors' requests have no process, and its start is waiting for memory.

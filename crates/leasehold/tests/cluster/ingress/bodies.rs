@@ -61,16 +61,19 @@ async fn forwarding_keeps_the_body_of_a_get_and_gives_a_head_no_length() {
 }
 
 #[tokio::test]
-async fn a_streamed_answer_counts_against_its_tenants_limit_until_it_ends() {
+async fn streamed_answers_have_a_limit_of_their_own_until_they_end() {
     let cluster = Cluster::start(1).await;
     let app = cluster.deploy(Script::new("bodies", BODIES)).await;
-    succeeds(cluster.run(&["tenant", "limits", "dev", "--concurrent-requests", "2"]).await, "");
-    let open =
-        async || app.request(Method::GET, "/endless").send().await.unwrap().error_for_status().unwrap();
-    let streams = [open().await, open().await];
-    assert_eq!(app.get("/").await.status, 503);
-    drop(streams);
-    app.get_when_served("/").await;
+    succeeds(cluster.run(&["tenant", "limits", "dev", "--concurrent-requests", "1"]).await, "");
+    let open = async || app.request(Method::GET, "/endless").send().await.unwrap().error_for_status();
+    let mut streams = Vec::new();
+    for _ in 0..16 {
+        streams.push(open().await.unwrap());
+    }
+    assert_eq!(open().await.unwrap_err().status().unwrap(), 503);
+    app.get("/").await.ok();
+    streams.pop();
+    eventually("there is room for another", async || open().await.ok()).await;
 }
 
 #[tokio::test]
