@@ -2,7 +2,7 @@
 //!
 //! | Where | A turn is | Parties | Their lanes |
 //! | --- | --- | --- | --- |
-//! | A node's door | A request that runs | Tenants | Functions, by [`Kind`] |
+//! | A node's door | A request that runs | Tenants | Functions, by the first part of the path |
 //! | A caller, for each owner and tenant | A call that is sent and has not started | One | Objects |
 //! | A busy object | A call that is being handed to its process | Handlers, and other objects | One |
 //!
@@ -13,6 +13,7 @@
 
 pub mod fates;
 mod kind;
+mod lane;
 mod rules;
 
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -41,6 +42,7 @@ struct Shared<Party, Lane> {
 pub struct Turn<Party: Name, Lane: Name> {
     queue: Queue<Party, Lane>,
     key: (Party, Lane),
+    kind: Kind,
     stage: Stage,
     arrived: Instant,
     promoted: Instant,
@@ -64,31 +66,37 @@ impl<Party: Name, Lane: Name> Queue<Party, Lane> {
     }
 
     /// Refuses one that has yet to come, if its party is overloaded and its lane has waiters enough.
-    pub fn turns_away(&self, key: (Party, Lane)) -> bool {
-        let (now, mut rules) = (Instant::now(), self.0.rules.lock());
-        let has_enough = rules.has_enough(key, now);
-        if has_enough {
-            rules.lose(key.0, false, now);
-        }
-        has_enough
+    pub fn turns_away(&self, key: (Party, Lane), kind: Kind) -> bool {
+        self.0.rules.lock().turn_away(key, kind, Instant::now())
     }
 
     /// Waits for a turn, while the party has under `most_open`. `None` is a refusal.
     ///
     /// From [`SHORT_WAIT`] on, `is_too_late` is asked now and then, with the time waited.
-    pub async fn enter(
+    pub fn enter(
         &self,
         key: (Party, Lane),
         most_open: usize,
         is_too_late: impl Fn(Duration) -> bool,
+    ) -> impl Future<Output = Option<Turn<Party, Lane>>> {
+        self.enter_as(key, Kind::default(), most_open, is_too_late)
+    }
+
+    /// The same, for a lane of several kinds. One that is rare there goes ahead.
+    pub async fn enter_as(
+        &self,
+        key: (Party, Lane),
+        kind: Kind,
+        most_open: usize,
+        is_too_late: impl Fn(Duration) -> bool,
     ) -> Option<Turn<Party, Lane>> {
         let (arrived, mut promotion) = (Instant::now(), None);
-        let stage = self.0.rules.lock().arrive(key, most_open, arrived, || {
+        let stage = self.0.rules.lock().arrive(key, kind, most_open, arrived, || {
             let (waiter, promoted) = oneshot::channel();
             promotion = Some(promoted);
             waiter
         })?;
-        let mut turn = Turn { queue: self.clone(), key, stage, arrived, promoted: arrived };
+        let mut turn = Turn { queue: self.clone(), key, kind, stage, arrived, promoted: arrived };
         let Some(mut promotion) = promotion else { return Some(turn) };
         loop {
             let is_promoted = tokio::select! {
@@ -129,12 +137,12 @@ impl<Party: Name, Lane: Name> Turn<Party, Lane> {
     }
 
     /// Gives that part back too, since its work only waits. Says whether there was room: a party may park
-    /// [`PARKED_AN_OPEN`] times its limit. The lanes that hold them are then refused, and the others go on.
+    /// [`PARKED_AN_OPEN`] times its limit. The kinds that hold them are then refused, and the others go on.
     pub fn park(&mut self) -> bool {
         self.step_aside();
         if self.stage == Stage::Open {
             self.queue.change(|rules| {
-                if rules.park(self.key) {
+                if rules.park(self.key, self.kind) {
                     self.stage = Stage::Parked;
                 }
             });
@@ -179,7 +187,7 @@ impl<Party: Name, Lane: Name> Drop for Turn<Party, Lane> {
             if waited_in_vain >= SHORT_WAIT {
                 begins_overload = rules.lose(self.key.0, self.stage == Stage::Running, Instant::now());
             }
-            rules.leave(self.key, self.stage);
+            rules.leave(self.key, self.kind, self.stage);
         });
         if begins_overload {
             self.queue.0.overload_began.notify_waiters();

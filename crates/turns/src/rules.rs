@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, hash::Hash, time::Duration};
 use foldhash::HashMap;
 use tokio::time::Instant;
 
+use crate::{Kind, lane::Line};
+
 /// The longest wait in an overload. A refusal comes no sooner, so a client that retries at once costs little.
 pub const SHORT_WAIT: Duration = Duration::from_millis(500);
 /// An overload is over once no waiter has been lost for this long. It outlasts a crowd's pause before it retries.
@@ -15,12 +17,12 @@ const STUCK: Duration = Duration::from_secs(3);
 /// a turn, there must also be one for so many of those that remain.
 const LEAST_LOST: usize = 4;
 const WAITING_PER_LOST: usize = 32;
-/// For one party. Further ones are refused at once, but for as many again in lanes that have no crowd.
+/// For one party. Further ones are refused at once, but for as many again that are of no crowd.
 pub const MOST_WAITING: usize = 8192;
 /// A party may have so many parked for each that it may have open.
 pub const PARKED_AN_OPEN: usize = 16;
-/// A lane has a crowd once it holds one in so many of what its party may. A crowd over every [kind](crate::Kind) still has one in each.
-const MOST_LANES: usize = 512;
+/// It takes one in so many of what a party may have to be a crowd. One that is spread over every [`Kind`] is still one in each.
+const MOST_KINDS: usize = 512;
 /// So many waiters keep a lane's turns in use.
 const ENOUGH_WAITING: usize = 2;
 
@@ -79,7 +81,7 @@ struct Lanes<Lane, Waiter> {
 
 struct Waiters<Waiter> {
     account: Account,
-    waiting: BTreeMap<u64, Waiter>,
+    waiting: Line<Waiter>,
     quickest: Option<Duration>,
 }
 
@@ -132,6 +134,7 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
     pub fn arrive(
         &mut self,
         key: (Party, Lane),
+        kind: Kind,
         most_open: usize,
         now: Instant,
         waiter: impl FnOnce() -> Waiter,
@@ -150,15 +153,18 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
             last_loss: now,
         });
         party.most_open = most_open;
-        let new = || Waiters { account: Account::new(clock), waiting: BTreeMap::new(), quickest: None };
+        let new = || Waiters { account: Account::new(clock), waiting: Line::new(), quickest: None };
         let (most_parked, lane) = (party.most_parked(), party.lanes.entry(key.1).or_insert_with(new));
-        // Those that are on their way in must be able to park too, or they would fill the limit that other lanes need.
+        // Those that are on their way in must be able to park too, or they would fill the limit that other kinds need.
         if party.account.parked + party.account.open + party.waiting >= most_parked
-            && lane.account.parked > most_parked / MOST_LANES
+            && lane.account.parked > 0
+            && *lane.waiting.parked(kind) > most_parked / MOST_KINDS
         {
             return None;
         }
-        let (is_first, is_crowd) = (lane.waiting.is_empty(), lane.waiting.len() >= MOST_WAITING / MOST_LANES);
+        let (is_first, is_rare) = (lane.waiting.is_empty(), lane.waiting.is_rare(kind));
+        lane.waiting.count_arrival(kind);
+        let is_crowd = !is_rare && lane.waiting.len() >= MOST_WAITING / MOST_KINDS;
         let has_room = party.waiting < if is_crowd { MOST_WAITING } else { 2 * MOST_WAITING };
         if is_first && self.may_start(key) {
             self.start(key, now);
@@ -170,7 +176,7 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
         self.edit(key, |party, lane| {
             has_room.then(|| {
                 party.waiting += 1;
-                lane.waiting.insert(clock, waiter());
+                lane.waiting.insert(clock, is_rare, waiter());
                 Stage::Waiting(clock)
             })
         })
@@ -189,12 +195,18 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
         party.is_overloaded(now) || party.is_full() && now - party.last_start >= STUCK
     }
 
-    /// Whether one more in this lane would only wait to be refused, or have another refused.
-    pub fn has_enough(&self, (party, lane): (Party, Lane), now: Instant) -> bool {
-        self.parties.get(&party).is_some_and(|party| {
-            party.is_overloaded(now)
-                && party.lanes.get(&lane).is_some_and(|it| it.waiting.len() >= ENOUGH_WAITING)
-        })
+    /// Refuses one that has yet to come, if it would only wait to be refused, or have another refused.
+    pub fn turn_away(&mut self, (name, lane): (Party, Lane), kind: Kind, now: Instant) -> bool {
+        let party = self.parties.get_mut(&name).filter(|party| party.is_overloaded(now));
+        let Some(Waiters { waiting, .. }) = party.and_then(|party| party.lanes.get_mut(&lane)) else {
+            return false;
+        };
+        let has_enough = waiting.len() >= ENOUGH_WAITING && !waiting.is_rare(kind);
+        if has_enough {
+            waiting.count_arrival(kind);
+            self.lose(name, false, now);
+        }
+        has_enough
     }
 
     /// Notes that one has waited in vain: it is refused, or whoever wanted it has gone. Says whether that begins an overload.
@@ -213,25 +225,27 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
     }
 
     /// From [`Stage::Open`] to [`Stage::Parked`], if its party has room.
-    pub fn park(&mut self, key: (Party, Lane)) -> bool {
+    pub fn park(&mut self, key: (Party, Lane), kind: Kind) -> bool {
         self.edit(key, |party, lane| {
             let has_room = party.account.parked < party.most_parked();
             for it in [&mut party.account, &mut lane.account].into_iter().filter(|_| has_room) {
                 (it.open, it.parked) = (it.open - 1, it.parked + 1);
             }
+            *lane.waiting.parked(kind) += usize::from(has_room);
             has_room
         })
     }
 
-    pub fn leave(&mut self, key: (Party, Lane), stage: Stage) {
+    pub fn leave(&mut self, key: (Party, Lane), kind: Kind, stage: Stage) {
         if stage == Stage::Parked {
-            self.edit(key, |party, lane| [&mut party.account, &mut lane.account].map(|it| it.parked -= 1));
+            self.edit(key, |party, lane| {
+                [&mut party.account.parked, &mut lane.account.parked, lane.waiting.parked(kind)]
+                    .map(|it| *it -= 1)
+            });
             return;
         }
         if let Stage::Waiting(number) = stage
-            && self
-                .edit(key, |party, lane| lane.waiting.remove(&number).map(|_| party.waiting -= 1))
-                .is_some()
+            && self.edit(key, |party, lane| lane.waiting.remove(number).map(|_| party.waiting -= 1)).is_some()
         {
             return;
         }
@@ -268,8 +282,7 @@ impl<Party: Name, Lane: Name, Waiter> Rules<Party, Lane, Waiter> {
             party.account.start(clock);
             lane.account.start(clock);
             party.last_start = now;
-            let (_, waiter) =
-                if party.is_overloaded(now) { lane.waiting.pop_last() } else { lane.waiting.pop_first() }?;
+            let waiter = lane.waiting.start(party.is_overloaded(now))?;
             party.waiting -= 1;
             Some(waiter)
         })

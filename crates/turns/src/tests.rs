@@ -167,7 +167,7 @@ async fn a_full_queue_refuses_its_crowd_at_once_and_lets_a_rare_lane_wait() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_parked_keep_out_only_their_own_lane_and_only_past_their_own_limit() {
+async fn the_parked_keep_out_only_their_own_kind_and_only_past_their_own_limit() {
     let (server, mut parked) = (Server::new(2), Vec::new());
     while let Some(mut turn) = server.queue.enter((0, 0), 2, |_| false).await {
         assert!(turn.park());
@@ -175,7 +175,7 @@ async fn the_parked_keep_out_only_their_own_lane_and_only_past_their_own_limit()
     }
     assert_eq!(parked.len(), 2 * PARKED_AN_OPEN);
     assert_eq!(server.serve((0, 1)).await, Some(5 * MS));
-    assert!(!server.take((0, 1)).await.park());
+    assert!(!server.queue.enter_as((0, 0), Kind(1), 2, |_| false).await.unwrap().park());
     parked.pop();
     assert_eq!(server.serve((0, 0)).await, Some(5 * MS));
     parked.clear();
@@ -187,9 +187,31 @@ async fn only_an_overloaded_lane_turns_away_those_that_have_yet_to_come() {
     let server = Server::new(usize::MAX);
     let at = async |millis| {
         sleep(millis * MS).await;
-        [(0, 0), (0, 1), (1, 0)].map(|key| server.queue.turns_away(key))
+        [(0, 0), (0, 1), (1, 0)].map(|key| server.queue.turns_away(key, Kind::default()))
     };
     let (_, burst, overload, after) =
         tokio::join!(server.offer((0, 0), 5000, MS, IMPATIENT), at(1000), at(4000), at(5600));
     assert_eq!([burst, overload, after], [[false; 3], [true, false, false], [false; 3]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rare_kind_is_served_whole_and_the_others_in_proportion() {
+    let queue = Queue::<u8, u8>::new(1);
+    let offer = async |kind, rate: u32| {
+        let ask = |number| {
+            let queue = queue.clone();
+            tokio::spawn(async move {
+                // Each kind comes at random, or the one that is always the newest would win.
+                let offset = number * 7919 * kind % 1000;
+                sleep(1000 * MS * number / rate + MS * offset).await;
+                let mut turn = queue.enter_as((0, 0), Kind(kind), usize::MAX, |it| it > IMPATIENT).await?;
+                turn.during(PATIENT, sleep(5 * MS)).await;
+                Some(())
+            })
+        };
+        let served = join_all((0..20 * rate).map(ask)).await.into_iter().filter_map(Result::unwrap).count();
+        served as f64 / f64::from(20 * rate)
+    };
+    let (reads, writes, rare) = tokio::join!(offer(1, 700), offer(3, 100), offer(7, 5));
+    assert!(rare > 0.95 && (0.7..1.4).contains(&(writes / reads)), "{reads} {writes} {rare}");
 }

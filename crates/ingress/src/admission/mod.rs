@@ -22,12 +22,14 @@ use leasehold_model::{Delay, FunctionId, TenantId, VersionId, catalog::Tenant};
 use leasehold_runtime::{Expected, Request, Runtimes};
 use leasehold_turns::{Kind, MOST_WAITING, Queue, SHORT_WAIT, Turn, fates};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use swamped::Swamped;
 use throttle::Throttle;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{refusal::Refusal, unsent::Unsent};
 
@@ -53,13 +55,33 @@ const NOT_FORWARDED: Refusal = Refusal::Overloaded { retry_seconds: 0 };
 
 type Answer = Result<Response, Refusal>;
 
-/// A function's requests of one kind. Those that wait for an object then keep none of its other kinds out.
+/// A function's requests of one kind.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Lane(pub FunctionId, pub Kind);
+pub(crate) struct Lane(pub FunctionId, pub Route);
+
+/// What the door looks at of a request.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Route {
+    /// Of its path's first part.
+    section: u8,
+    kind: u32,
+}
+
+/// A function's sections have even shares of its tenant's turns. So requests that wait for an object keep no other section out.
+type Section = (FunctionId, u8);
 
 impl Lane {
     pub fn of(function: FunctionId, method: &Method, path: &str) -> Self {
-        Self(function, Kind::of_request(method.as_str(), path))
+        let section = xxh3_64(path.split('/').nth(1).unwrap_or_default().as_bytes()) as u8;
+        Self(function, Route { section, kind: Kind::of_request(method.as_str(), path).0 })
+    }
+
+    fn section(self) -> Section {
+        (self.0, self.1.section)
+    }
+
+    fn kind(self) -> Kind {
+        Kind(self.1.kind)
     }
 }
 
@@ -85,7 +107,7 @@ pub(crate) fn wait_for_arrears<'a>(
 }
 
 struct Shared {
-    queue: Queue<TenantId, Lane>,
+    queue: Queue<TenantId, Section>,
     is_delayed: AtomicBool,
     throttle: Mutex<Throttle>,
     /// Whether the throttle knows of any lane.
@@ -125,7 +147,7 @@ impl Shared {
         })
     }
 
-    fn hold(&self, tenant: TenantId, turn: &Turn<TenantId, Lane>) -> Duration {
+    fn hold(&self, tenant: TenantId, turn: &Turn<TenantId, Section>) -> Duration {
         if !self.is_delayed.load(Relaxed) {
             return HOLD;
         }
@@ -136,7 +158,7 @@ impl Shared {
     /// A request that lasts while its function's processes have no queue is only waiting, as a long poll or an event stream is.
     fn park_once_it_only_waits(
         self: &Arc<Self>,
-        turn: &Arc<Mutex<Turn<TenantId, Lane>>>,
+        turn: &Arc<Mutex<Turn<TenantId, Section>>>,
         version: VersionId,
     ) {
         let (shared, turn) = (self.clone(), Arc::downgrade(turn));
@@ -215,7 +237,7 @@ impl Admission {
 
     /// Refuses a request that another node only offers, if it would be refused once it had been sent. Gives the seconds for its client to wait.
     pub fn turn_away(&self, tenant: TenantId, lane: Lane) -> Option<u16> {
-        self.0.queue.turns_away((tenant, lane)).then(|| self.refused(lane, 1))
+        self.0.queue.turns_away((tenant, lane.section()), lane.kind()).then(|| self.refused(lane, 1))
     }
 
     /// Learns from the answer to a request that came in or ran here, and says when a refused client should return.
@@ -250,9 +272,13 @@ impl Admission {
         version: VersionId,
         mut work: impl Future<Output = Answer> + Unpin,
     ) -> Answer {
-        let (key, limit) = ((tenant.id, lane), tenant.limits.concurrent_requests as usize);
-        let mut turn =
-            self.0.queue.enter(key, limit, |waited| waited > LONGEST_WAIT).await.ok_or(OVERLOADED)?;
+        let (key, limit) = ((tenant.id, lane.section()), tenant.limits.concurrent_requests as usize);
+        let mut turn = self
+            .0
+            .queue
+            .enter_as(key, lane.kind(), limit, |waited| waited > LONGEST_WAIT)
+            .await
+            .ok_or(OVERLOADED)?;
         let (start, hold) = (Instant::now(), self.0.hold(tenant.id, &turn));
         let early = timeout(hold, &mut work).await.ok();
         turn.step_aside();

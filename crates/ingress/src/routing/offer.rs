@@ -14,7 +14,6 @@ use http::{HeaderMap, HeaderValue, Request, StatusCode};
 use leasehold_control::Node;
 use leasehold_model::{Delay, FunctionId, VersionId};
 use leasehold_runtime::RunError;
-use leasehold_turns::Kind;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
@@ -22,7 +21,12 @@ use super::{
     Routing,
     plan::{Favour, Means},
 };
-use crate::{Ingress, admission::Lane, envelope::to_header, resolve::Target};
+use crate::{
+    Ingress,
+    admission::{Lane, Route},
+    envelope::to_header,
+    resolve::Target,
+};
 
 pub(crate) const READY_PATH: &str = "/ingress/ready";
 const OFFER: &str = "leasehold-offer";
@@ -48,9 +52,9 @@ pub(super) struct Offer {
     /// A node that doesn't read `Format::V0_6` would overlook it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub favour: Option<Favour>,
-    /// The request's [`Kind`], if it may be turned away.
+    /// The request's, if it may be turned away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub kind: Option<u32>,
+    pub route: Option<Route>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -178,7 +182,7 @@ pub(crate) async fn ready(State(ingress): State<Arc<Ingress>>, headers: HeaderMa
         Some(offer) => match ingress.target_of(offer.function, offer.version) {
             Some(target) => {
                 condition.is_crowded = ingress.routing.is_crowded(&offer);
-                let lane = offer.kind.map(|kind| Lane(offer.function, Kind(kind)));
+                let lane = offer.route.map(|route| Lane(offer.function, route));
                 retry_seconds = lane.and_then(|lane| ingress.admission.turn_away(target.tenant.id, lane));
                 if retry_seconds.is_none() {
                     status = ingress.routing.consider(&offer, &target, condition.is_crowded).await;

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use leasehold_control::Node;
 use leasehold_model::{Delay, Format};
 use leasehold_timing::Phase;
-use leasehold_turns::{Kind, SHORT_WAIT};
+use leasehold_turns::SHORT_WAIT;
 use metrics::counter;
 
 use super::{
@@ -22,7 +22,7 @@ use super::{
     plan::{Favour, arrange},
 };
 use crate::{
-    admission::{Admission, Lane},
+    admission::{Admission, Lane, Route},
     refusal::Refusal,
     resolve::Target,
 };
@@ -54,7 +54,7 @@ struct Search<'a> {
     routing: &'a Routing,
     target: &'a Target,
     /// Without it, the request is not turned away.
-    kind: Option<Kind>,
+    route: Option<Route>,
     may_widen: Option<usize>,
     /// Whether another node would be asked first, if the one that is being asked turned out to lag.
     has_spares: bool,
@@ -98,7 +98,7 @@ impl Routing {
 
     /// Another node for a request, if this one has lost a cut and that one can still reach every owner.
     pub async fn find_detour(&self, target: &Target) -> Option<Arc<Node>> {
-        let search = Search { routing: self, target, kind: None, may_widen: None, has_spares: false };
+        let search = Search { routing: self, target, route: None, may_widen: None, has_spares: false };
         for node in self.detours(target) {
             if let Outcome::Taken = search.offer(&node, None).await {
                 return Some(node);
@@ -112,7 +112,7 @@ impl Routing {
         &self,
         homes: Homes,
         target: &Target,
-        Lane(_, kind): Lane,
+        Lane(_, route): Lane,
         heeds_lag: bool,
     ) -> Result<Option<Site>, Refusal> {
         let Homes { sites, former, may_widen } = homes;
@@ -134,7 +134,7 @@ impl Routing {
             let search = Search {
                 routing: self,
                 target,
-                kind: Some(kind),
+                route: Some(route),
                 may_widen,
                 has_spares: has_spares && place == 0,
             };
@@ -205,8 +205,8 @@ fn diverted(site: Site, to: &'static str) -> Site {
 
 impl Search<'_> {
     fn terms(&self, wait_ms: u64, favour: Option<Favour>) -> Option<Offer> {
-        let kind = self.kind.filter(|_| favour.is_none()).map(|kind| kind.0);
-        Some(Offer { function: self.target.function, version: self.target.version, wait_ms, favour, kind })
+        let route = self.route.filter(|_| favour.is_none());
+        Some(Offer { function: self.target.function, version: self.target.version, wait_ms, favour, route })
     }
 
     async fn offer(&self, node: &Arc<Node>, favour: Option<Favour>) -> Outcome {
