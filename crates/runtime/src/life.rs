@@ -22,6 +22,7 @@ use crate::{
     config::{Plan, Role},
     connections::Listening,
     fairness::Fairness,
+    pool::StorageCalls,
     probe::Probe,
     watchdog::{Limits, REQUEST_BYTES, STALL, Sample, TICK, Verdict, Watchdog},
 };
@@ -97,11 +98,11 @@ pub(crate) fn cpu_limit(tenant: &Tenant, version: &Version) -> Duration {
     Duration::from_millis(version.cpu_ms.unwrap_or(USUAL_CPU_MS).min(tenant.limits.cpu_ms).into())
 }
 
-fn limits(tenant: &Tenant, version: &Version, role: Role) -> Limits {
+fn limits(tenant: &Tenant, version: &Version, role: Role, is_roomy: bool) -> Limits {
     // workerd limits the JavaScript heap, late and loosely. This catches what gets past it.
     // Databases and WebSockets lie outside that heap.
     let beside_heap_mb = if role == Role::Objects { 2048 } else { 256 };
-    let memory_bytes = (3 * u64::from(role.heap_mb(tenant)) + beside_heap_mb) << 20;
+    let memory_bytes = (3 * u64::from(role.heap_mb(tenant, is_roomy)) + beside_heap_mb) << 20;
     Limits { cpu: cpu_limit(tenant, version), memory_bytes }
 }
 
@@ -131,6 +132,7 @@ pub(crate) struct Life {
     pub connections: Arc<()>,
     pub buffers: Buffers,
     pub visitors: crate::visitors::Visitors,
+    pub storage_calls: StorageCalls,
     /// The most that is allowed for those. A process that has its node to itself has no other bound.
     budget_bytes: u64,
     pub objects: AtomicU32,
@@ -152,7 +154,9 @@ pub(crate) struct Life {
     tenants_cpu: Counter,
     functions_cpu: Counter,
     manner: Mutex<Manner>,
-    role: Role,
+    pub role: Role,
+    pub is_roomy: bool,
+    heap_bytes: u64,
     limits: Limits,
     watch: Mutex<Watch>,
 }
@@ -177,8 +181,8 @@ impl Life {
         child: Child,
         exited: CancellationToken,
     ) -> Self {
-        let Plan { role, tenant: Tenant { name, .. }, .. } = *plan;
-        let limits = limits(plan.tenant, &version, role);
+        let Plan { role, is_roomy, tenant: Tenant { name, .. }, .. } = *plan;
+        let limits = limits(plan.tenant, &version, role, is_roomy);
         let labels = [("tenant", name.clone()), ("function", version.function_name.clone())];
         Self {
             id,
@@ -196,6 +200,7 @@ impl Life {
             turns: 0.into(),
             in_flight: 0.into(),
             buffers: Buffers::default(),
+            storage_calls: StorageCalls::default(),
             budget_bytes,
             requests: 0.into(),
             has_afterwork: false.into(),
@@ -216,6 +221,8 @@ impl Life {
             functions_cpu: counter!("leasehold_function_cpu_microseconds_total", &labels),
             manner: Mutex::default(),
             role,
+            is_roomy,
+            heap_bytes: u64::from(role.heap_mb(plan.tenant, is_roomy)) << 20,
             limits,
             watch: Mutex::default(),
         }
@@ -227,7 +234,7 @@ impl Life {
 
     /// Whether it would have the same limits if it were started now.
     pub fn has_settings_of(&self, tenant: &Tenant, reports: &crate::output::Reports) -> bool {
-        self.limits == limits(tenant, &self.version, self.role)
+        self.limits == limits(tenant, &self.version, self.role, self.is_roomy)
             && self.is_drill == tenant.is_drill
             && self.traced_share == reports.traced_share(&self.version, self.role)
     }
@@ -314,11 +321,11 @@ impl Life {
         }
     }
 
-    /// It is measured afresh, and leaves room for the requests that are on their way.
-    pub fn is_near_memory_limit(&self) -> bool {
+    /// The heap's size can't be read, but it is less than the process's. That is measured afresh, and room is left for the requests on their way.
+    pub fn may_be_near_heap_limit(&self) -> bool {
         let for_requests =
             u64::from(self.in_flight.load(Relaxed)) * REQUEST_BYTES + self.buffers.most_bytes();
-        self.child.private_bytes() > self.limits.memory_bytes * 3 / 5 + for_requests
+        self.child.private_bytes() > self.heap_bytes * 3 / 4 + for_requests
     }
 
     /// How many requests, calls and socket messages it has been given.
@@ -387,7 +394,7 @@ mod tests {
         let version = Version::new(VersionId([0; 16]), tenant.id, FunctionId([0; 16]), Code::None);
         let limit_mb = |lane| {
             let role = Role::Workflows { traced: false, runner: Incarnation([0; 8]), lane };
-            limits(&tenant, &version, role).memory_bytes >> 20
+            limits(&tenant, &version, role, false).memory_bytes >> 20
         };
         assert_eq!([0, 1].map(limit_mb), [3 * 512 + 256, 3 * 128 + 256]);
     }

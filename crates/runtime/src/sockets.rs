@@ -36,6 +36,7 @@ use crate::{
         STUB_SOCKET, TAIL,
     },
     launcher::Launcher,
+    pool::StorageCalls,
     tail::LONGEST_EVENT,
 };
 
@@ -235,7 +236,13 @@ impl Sockets {
             }
             position => {
                 match position.parse().ok().and_then(|n| requester.version.bindings.values().nth(n)) {
-                    Some(binding) => self.backend.binding(requester, binding, request).await,
+                    Some(binding) => {
+                        let call = self.backend.binding(requester, binding, request);
+                        match StorageCalls::are_made_on(binding).then(|| launcher.life(requester.process)) {
+                            Some(Some(life)) => life.storage_calls.count(call).await,
+                            _ => call.await,
+                        }
+                    }
                     None => StatusCode::NOT_FOUND.into_response(),
                 }
             }

@@ -41,7 +41,7 @@ mod tests {
     fn numbers_do_not_tell_requests_apart_and_other_words_do() {
         let map = Kind::of_request("GET", "/api/e17/map");
         assert_eq!(map, Kind::of_request("HEAD", "/api/9f2c/map/"));
-        for path in ["/api/e17/position", "/api/e17", "/api/e17/map/row/3", "/api/e17/hold", "/", "/é"] {
+        for path in ["/api/e17/position", "/api/e17", "/api/e17/map/3", "/api/e17/hold", "/", "/é"] {
             assert_ne!(map, Kind::of_request("GET", path), "{path}");
         }
     }

@@ -22,6 +22,8 @@ pub(super) struct Crew {
     pub tenant: Arc<Tenant>,
     /// What its stateless processes run behind.
     pub gate: Option<Arc<dyn Gate>>,
+    /// Whether its new processes get a larger heap, for a crowd's afterwork.
+    pub is_roomy: bool,
     /// The oldest first.
     pub runners: Vec<Arc<Runner>>,
 }

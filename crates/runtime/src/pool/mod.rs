@@ -47,7 +47,7 @@ pub use seats::{Purpose, Seat};
 pub use start::HostStart;
 use tokio::sync::Notify;
 
-pub(crate) use self::afterwork::Afterwork;
+pub(crate) use self::{afterwork::Afterwork, arrears::StorageCalls};
 use self::{arrears::Entrance, crew::Crew, delay::Delays, ledger::Ledger, memory::CrowdedOut};
 use crate::{Gate, RunError, Versions, config::Role, launcher::Launcher};
 
@@ -199,7 +199,14 @@ impl Pool {
     }
 
     fn crew(&self, tenant: &Arc<Tenant>, key: Key) -> SharedCrew {
-        let new = || Arc::new(Mutex::new(Crew { tenant: tenant.clone(), gate: None, runners: Vec::new() }));
+        let new = || {
+            Arc::new(Mutex::new(Crew {
+                tenant: tenant.clone(),
+                gate: None,
+                is_roomy: false,
+                runners: Vec::new(),
+            }))
+        };
         self.known_crew(key).unwrap_or_else(|| self.crews.write().entry(key).or_insert_with(new).clone())
     }
 

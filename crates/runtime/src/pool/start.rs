@@ -126,13 +126,14 @@ impl Pool {
     pub(super) fn grow(self: &Arc<Self>, crew: &mut Crew, (id, role): Key) -> Arc<Runner> {
         let runner = Runner::new(role);
         self.enlist(crew, runner.clone());
-        let (pool, tenant, gate, new) =
-            (self.clone(), crew.tenant.clone(), crew.gate.clone(), runner.clone());
+        let (pool, tenant, gate, is_roomy, new) =
+            (self.clone(), crew.tenant.clone(), crew.gate.clone(), crew.is_roomy, runner.clone());
         tokio::spawn(async move {
-            let started = pool.start_stateless(&tenant, id, &new, gate).await.inspect_err(|error| {
-                counter!("leasehold_runtime_failed_starts_total").increment(1);
-                tracing::warn!(tenant = %tenant.id, version = %id, %error, "a function did not start");
-            });
+            let started =
+                pool.start_stateless(&tenant, id, &new, is_roomy, gate).await.inspect_err(|error| {
+                    counter!("leasehold_runtime_failed_starts_total").increment(1);
+                    tracing::warn!(tenant = %tenant.id, version = %id, %error, "a function did not start");
+                });
             _ = new
                 .process
                 .set(started.map(|reception| new.reception.get_or_init(|| reception).process().clone()));
@@ -145,6 +146,7 @@ impl Pool {
         tenant: &Tenant,
         id: VersionId,
         runner: &Runner,
+        is_roomy: bool,
         gate: Option<Arc<dyn Gate>>,
     ) -> Result<Arc<Reception>, RunError> {
         let version = self.versions.get(id).await.map_err(RunError::not_started)?;
@@ -159,7 +161,7 @@ impl Pool {
         let start = async {
             let _memory =
                 self.wait_for_room(tenant.id, ROOM_TIME / 10, |ledger| self.count_start(ledger)).await?;
-            let process = self.launcher.start(gate, tenant, version, role, None).await?;
+            let process = self.launcher.start(gate, tenant, version, role, is_roomy, None).await?;
             Reception::open(process, self.launcher.farewell.clone()).await
         };
         self.launcher.starts.for_visitor(tenant.id, start).await
@@ -175,7 +177,7 @@ impl Pool {
     ) -> Result<Process, RunError> {
         self.launcher
             .starts
-            .in_turn(tenant.id, self.launcher.start(gate, tenant, version, role, objects))
+            .in_turn(tenant.id, self.launcher.start(gate, tenant, version, role, false, objects))
             .await
     }
 

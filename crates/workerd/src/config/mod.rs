@@ -107,14 +107,15 @@ impl Role {
     }
 
     /// Workflows' runs share a process, and what they fill together is no one run's offence. Suspects have one run's heap.
-    pub fn heap_mb(self, tenant: &Tenant) -> u32 {
+    /// A process that [`is_roomy`](Plan::is_roomy) has as much as those.
+    pub fn heap_mb(self, tenant: &Tenant, is_roomy: bool) -> u32 {
         const SHARED_HEAPS: u32 = 4;
         /// workerd takes no more.
         const LARGEST_HEAP_MB: u32 = 3584;
         let own = tenant.limits.memory_mb;
-        match self {
-            Self::Workflows { lane: 0, .. } => own.saturating_mul(SHARED_HEAPS).min(LARGEST_HEAP_MB),
-            _ => own,
+        match is_roomy || matches!(self, Self::Workflows { lane: 0, .. }) {
+            true => own.saturating_mul(SHARED_HEAPS).min(LARGEST_HEAP_MB),
+            false => own,
         }
     }
 
@@ -150,6 +151,8 @@ pub struct Plan<'a> {
     pub version: &'a Version,
     pub tenant: &'a Tenant,
     pub role: Role,
+    /// It takes over from one that a crowd's `waitUntil` work was filling.
+    pub is_roomy: bool,
     /// The share of invocations whose spans go to the node.
     pub traced_share: Option<f64>,
     /// Where the databases lie, for [`Role::Objects`].
@@ -183,7 +186,7 @@ impl Plan<'_> {
         // Our D1 answers the binding's HTTP protocol, which this flag would trade for RPC.
         let flags = version.compatibility_flags.iter().filter(|flag| *flag != "d1_binding_jsrpc");
         worker.flags = flags.cloned().collect();
-        worker.memory_mb = role.heap_mb(self.tenant);
+        worker.memory_mb = role.heap_mb(self.tenant, self.is_roomy);
         worker.outbound = Some(config.channel(OUTBOUND));
         worker.cache = Some(config.channel(CACHE));
         for (position, (name, binding)) in version.bindings.iter().enumerate() {

@@ -1,6 +1,6 @@
 //! How many requests may be at work in one process, going by its memory.
 //!
-//! The heap has a lower limit of its own, but its size can't be read. journal/work-behind-answers.md has what we tried.
+//! Only a process with the larger heap is bounded so. journal/work-behind-answers.md has the reasons.
 
 /// So many may be at work in a process whose memory is full of something else.
 const LEAST_WORKING: f32 = 64.0;

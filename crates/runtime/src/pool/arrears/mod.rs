@@ -9,6 +9,7 @@
 mod kinds;
 mod memory;
 mod rules;
+mod storage;
 
 use std::{
     collections::HashMap,
@@ -29,9 +30,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub(crate) use self::storage::StorageCalls;
 use self::{
     kinds::{Kind, Words},
-    rules::{Row, Rules, STEP, Verdict},
+    rules::{LEAST_REQUESTS, Row, Rules, STEP, Verdict},
 };
 use super::{Pool, afterwork::question};
 use crate::{ProcessId, Runtimes, config::Role, connections::Connections, life::Life};
@@ -112,11 +114,17 @@ impl Arrears {
                 state.rules.ask();
             }
             // A process that doesn't say, or has ended, keeps nobody out.
-            let rows = self.ask().await.unwrap_or_default();
+            let mut rows = self.ask().await.unwrap_or_default();
+            let at_storage = self.life.storage_calls.add_to(&mut rows, self.life.in_flight.load(Relaxed));
             let owes_calls = rows.iter().any(|row| row.calls > 0.0);
-            let queued = if owes_calls { pool.queued(&self.life.version) } else { Duration::ZERO };
-            let is_short = !rows.is_empty() && self.life.is_near_memory_limit();
-            self.state.lock().rules.hear(rows, queued, is_short, Instant::now());
+            let queued =
+                if owes_calls { pool.queued(&self.life.version).max(at_storage) } else { Duration::ZERO };
+            let is_crowd = rows.iter().map(|row| row.requests).sum::<f32>() >= LEAST_REQUESTS;
+            let is_short = is_crowd && self.life.may_be_near_heap_limit();
+            if is_short && !self.life.is_roomy {
+                pool.replace_with_roomy(&self.life);
+            }
+            self.state.lock().rules.hear(rows, queued, is_short && self.life.is_roomy, Instant::now());
             self.heard.notify_waiters();
             sleep(BETWEEN_QUESTIONS).await;
         }
@@ -157,6 +165,21 @@ impl Arrears {
 }
 
 impl Pool {
+    /// Leaves a process to finish its work, and starts one with a larger heap. Its memory may as well be a cache or garbage,
+    /// so this refuses nobody. Those would not fill the larger heap.
+    fn replace_with_roomy(self: &Arc<Self>, life: &Life) {
+        let key = (life.version.id, life.role);
+        let Some(crew) = self.known_crew(key) else { return };
+        let mut crew = crew.lock();
+        let runner = crew.runners.iter().find(|it| it.serving().is_some_and(|it| it.life().id == life.id));
+        if runner.inspect(|runner| runner.wind_down()).is_some() {
+            crew.is_roomy = true;
+            if crew.starting().is_none() {
+                self.grow(&mut crew, key);
+            }
+        }
+    }
+
     /// How long the work of a function, and of the services behind it, has lately waited for a process: here, or as a
     /// call on its way to an object anywhere. A queue at any other function holds up none of it.
     fn queued(&self, version: &Version) -> Duration {

@@ -17,7 +17,7 @@ use super::{
 const FIRST_WINDOW: f32 = 128.0;
 const LEAST_WINDOW: f32 = 16.0;
 /// So many requests of any kind may be at work. One that leaves thousands of calls keeps nobody out.
-const LEAST_REQUESTS: f32 = 8.0;
+pub(super) const LEAST_REQUESTS: f32 = 8.0;
 /// The window changes this often. It grows while calls wait for less than this, and shrinks while they wait for over four times as long.
 pub(super) const STEP: Duration = Duration::from_millis(250);
 

@@ -1,6 +1,6 @@
 //! Crowds whose work follows their answers.
 
-use leasehold_testbed::expected_failure;
+use leasehold_testbed::{api_result, client};
 
 use super::*;
 
@@ -51,31 +51,80 @@ async fn one_request_that_leaves_thousands_of_calls_keeps_nobody_out() {
 /// Each request's work holds 1 MB while it waits.
 #[tokio::test]
 async fn a_crowd_whose_work_only_waits_is_kept_at_the_door() {
-    let code = "let waiting = 0;
-    async function wait(bytes) {
-        waiting++;
-        await scheduler.wait(25000);
-        return bytes.length;
+    let code = "import { DurableObject } from 'cloudflare:workers';
+    export class Tally extends DurableObject {
+        add(bytes) { this.ctx.storage.kv.put('bytes', this.total() + bytes); }
+        total() { return this.ctx.storage.kv.get('bytes') ?? 0; }
     }
-    export default { fetch(request, env, ctx) {
-        ctx.waitUntil(wait(new Uint8Array(1 << 20).fill(1)));
-        return Response.json(waiting);
+    async function wait(bytes, tally) {
+        await scheduler.wait(25000);
+        await tally().add(bytes.length);
+    }
+    export default { async fetch(request, env, ctx) {
+        const tally = () => env.TALLY.getByName('one');
+        if (request.url.endsWith('/total')) return Response.json(await tally().total());
+        ctx.waitUntil(wait(new Uint8Array(1 << 20).fill(1), tally));
+        return new Response();
     } }";
     let cluster = Dev::nodes(1).start().await;
-    let app = cluster.deploy(Script::new("waits", code)).await;
-    let crowd = async {
-        let mut most = 0;
-        for _ in 0..5000 {
-            let reply = app.get("/").await;
-            if reply.status == 503 {
-                return;
-            }
-            let waiting = if reply.status == 200 { reply.json().as_u64().unwrap() } else { 0 };
-            assert!(waiting > most, "the work of {most} requests was lost with its process");
-            most = waiting;
+    let app = cluster.deploy(Script::new("waits", code).object("TALLY", "Tally")).await;
+    let mut confirmed = 0u64;
+    while let Some(status) = Some(app.get("/").await.status).filter(|status| *status != 503) {
+        confirmed += 1;
+        assert!(status == 200 && confirmed < 5000, "{status} after {confirmed}, and none was refused");
+    }
+    assert!(confirmed > 128, "only {confirmed} got in");
+    eventually("all confirmed work has ended", async || {
+        (call(&app, "/total").await == confirmed << 20).then_some(())
+    })
+    .await;
+}
+
+/// From outside, it grows as work that holds memory does.
+#[tokio::test]
+async fn a_cache_that_nearly_fills_the_heap_keeps_nobody_out() {
+    let code = "const cache = [];
+    export default { fetch(request, env, ctx) {
+        if (cache.length < 100) cache.push(new Uint8Array(1 << 20).fill(1));
+        ctx.waitUntil(scheduler.wait(25000));
+        return Response.json(cache.length);
+    } }";
+    let cluster = Dev::nodes(1).start().await;
+    let app = cluster.deploy(Script::new("keeps", code)).await;
+    for _ in 0..1000 {
+        call(&app, "/").await;
+    }
+    assert_eq!(call(&app, "/").await, 100);
+}
+
+#[tokio::test]
+async fn a_crowd_whose_work_only_queries_a_database_is_kept_at_the_door() {
+    let code = "const ROWS = 'WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < 20000) SELECT count(*), ? FROM c';
+    let [made, owed, mostOwed, lost] = [0, 0, 0, 0];
+    function query(env) {
+        mostOwed = Math.max(mostOwed, ++owed);
+        return env.DB.prepare(ROWS).bind(made++).run().catch(() => lost++).finally(() => owed--);
+    }
+    export default { fetch(request, env, ctx) {
+        if (request.url.endsWith('/order')) ctx.waitUntil(Promise.all(Array.from({ length: 10 }, () => query(env))));
+        return Response.json({ owed, mostOwed, lost });
+    } }";
+    let cluster = Dev::nodes(1).start().await;
+    let create = cluster.account.request(&client(), Method::POST, "/d1/database");
+    let database = api_result(create.json(&json!({ "name": "db" }))).await.unwrap();
+    let binding = json!({ "type": "d1", "name": "DB", "id": database["uuid"] });
+    let app = cluster.deploy(Script::new("orders", code).binding(binding)).await;
+    let order = async |_| {
+        while let Some(status) = Some(app.get("/order").await.status).filter(|status| *status != 200) {
+            assert_eq!(status, 503);
         }
     };
-    expected_failure("was lost with its process", crowd).await;
+    stream::iter(0..300).for_each_concurrent(8, order).await;
+    let end = eventually("all confirmed work has ended", async || {
+        Some(call(&app, "/state").await).filter(|state| state["owed"] == 0)
+    })
+    .await;
+    assert!(end["lost"] == 0 && end["mostOwed"].as_u64() < Some(1500), "{end}");
 }
 
 /// Orders leave more calls than their object can serve, and each then waits for its callback, whose path begins alike.
