@@ -62,7 +62,26 @@ workerd counts buffers toward the heap, whose limit is a fifth of the process's.
 | Growth is work's in the proportion that requests were then adding to the most ever at work ("Bound the work that fills a heap, and keep no call's result") | Refused in time, in 20 runs of 20 | 731 served, and none lost | 55% refused, for good |
 | The same, lifted once memory stands still while work is replaced ("Hold visitors only for their own function's queue, and see a crowd over many pages") | Refused in time | Work was lost | 159 of the first 400 refused, and then none |
 
-Freed buffers are used again, so memory stands still under live work too. Both forms refuse traffic that 0.5 served, and neither is in the tree. `a_crowd_whose_work_only_waits_is_kept_at_the_door` is still an expected failure. A further attempt needs the heap's size from workerd.
+Freed buffers are used again, so memory stands still under live work too. Both forms refuse traffic that 0.5 served, and neither is in the tree.
+
+### A larger heap in place of a guess
+
+Both forms failed because a wrong guess refused requests. So the third makes a wrong guess cheap. A process that has eight answered requests at work, and takes three quarters of its heap's limit, is given no more requests and finishes
+what it has. Its successors have four heaps, as Workflows' runs do, and only there does the bound on requests at work apply, again at three quarters. A cache that fitted one heap never comes near that.
+
+The price of a wrong guess is one start, the function's globals, and a limit that is four times as loose until it has no process on that node.
+A first burst that holds over a quarter of the heap before the process is next asked is still lost, as is the work of fewer than eight requests.
+
+| Option | Why not |
+| --- | --- |
+| Four heaps for every process | V8 collects later in a larger heap, and a node has hundreds |
+| Replace the process each time, at the same size | The cache of 92 MB would be filled again for ever |
+| Read the size | workerd's source shows no way: `node:v8` has a stub, and the limit is checked in C++ alone |
+
+## Calls on KV, D1 and queues
+
+Those bindings are workerd's own, so the glue doesn't see their calls. The node does, but not which request made one. It takes a process's open calls, less one for each unanswered request, and puts them down evenly to the requests at work.
+The evidence of a queue is the mean time of the last few that *succeeded*, since these calls are quick unless they have queued. That is not so of R2, AI or an outside server, whose calls still count only through memory.
 
 ## Measured
 
@@ -83,5 +102,5 @@ All of these had one node. An outage of the store, and calls that wait for 25 s,
 - A first burst gets in before its cost is known: as many requests as the door admits at once. It is lost only if its calls take over 15 s of one process.
 - A callback of the very same kind as the crowd, as with one `POST /graphql`, waits with it. So does one that itself leaves more calls than the window.
 - Service-worker scripts, and handlers other than the default `fetch`, report nothing. A service that answers at once and has its own `waitUntil` holds none of its caller's visitors.
-- Calls to KV, R2, D1, queues and outside servers count only through memory. Work that holds much fills the heap first, and is lost.
+- Calls to R2 and outside servers count only through memory.
 - An RPC on a service counts until its request's work ends, since the glue doesn't see its result.
