@@ -107,12 +107,12 @@ impl Uploaded {
             services: version.bindings.values().filter_map(service).collect(),
             secrets: Some(version.secrets().map(|(name, _)| name.to_owned()).collect()),
             is_unread: false,
-            cache: version.cache,
+            cache: version.cache.clone(),
         }
     }
 
     fn cached(&self) -> Option<Cached> {
-        let Caching { is_across_versions, .. } = self.cache.filter(|it| it.is_on)?;
+        let is_across_versions = self.cache.as_ref().filter(|it| it.is_on_for(None))?.is_across_versions;
         Some(Cached { version: self.id, is_across_versions, has_assets: self.assets.is_some() })
     }
 

@@ -10,18 +10,19 @@ use leasehold_model::{
     TenantId,
     catalog::Tenant,
     dispatch,
-    version::{Binding, Version},
+    version::{Binding, Code, Version},
 };
 use leasehold_runtime::{
     Hop, Request, Requester, Response, RunError, choose_version,
-    config::{CF_HEADER, channel_service},
+    config::{CF_HEADER, STUB_PROXY, channel_service},
 };
 use parking_lot::Mutex;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use crate::{
     CallsNode, awaited,
-    destination::Service,
+    destination::{Props, Service},
     failure::{Failure, Severity},
     line::{Line, Progress},
     order::Turn,
@@ -93,9 +94,16 @@ pub async fn call(
         Some(_) => channel.as_ref().map(|_| json!({ "script": dispatch::script_of(&function) }).to_string()),
         None => cf,
     };
-    let (version, depth, recipient) = match &channel {
-        Some((version, channel)) => (*version, 0, Recipient::Service(channel)),
-        None => {
+    // A call with no binding comes from such a proxy, for an export that doesn't exist.
+    let cached = (is_fetch && binding.is_some())
+        .then(|| through_cache(&target, entrypoint.as_deref(), props.as_ref(), &first.frames))
+        .flatten();
+    let (version, depth, recipient) = match (&channel, &cached) {
+        (Some((version, channel)), _) => (*version, 0, Recipient::Service(channel)),
+        (None, Some(props)) => {
+            (target.id, depth, Recipient::Entrypoint { name: Some(STUB_PROXY), props: Some(props) })
+        }
+        (None, None) => {
             (target.id, depth, Recipient::Entrypoint { name: entrypoint.as_deref(), props: props.as_ref() })
         }
     };
@@ -125,6 +133,24 @@ pub async fn call(
     };
     let failure = awaited::in_process(requester, booking.process().agent(), relay).await;
     Ok(failure.or_limit(booking.process(), began))
+}
+
+/// If an entrypoint has Workers Cache on, the props of a proxy that calls it as `ctx.exports` does, through that cache.
+fn through_cache(
+    target: &Version,
+    entrypoint: Option<&str>,
+    props: Option<&Props>,
+    frames: &[u8],
+) -> Option<Props> {
+    target.cache.as_ref().filter(|it| it.is_on_for(entrypoint) && matches!(target.code, Code::Modules(_)))?;
+    request_head(frames).filter(|head| head.method().is_safe() && !head.headers().contains_key("upgrade"))?;
+    let props = match props {
+        None => "{}",
+        Some(Props::Json(text)) => serde_json::from_str::<IgnoredAny>(text).map(|_| text).ok()?,
+        Some(Props::Cloned(_)) => return None,
+    };
+    let target = json!(format!("entrypoint {}", entrypoint.unwrap_or("default")));
+    Some(Props::Json(format!(r#"{{"target":{target},"options":{{"props":{props}}}}}"#)))
 }
 
 /// Whether the asset router passes this `fetch` on. It is then called like any other, so that it keeps

@@ -33,11 +33,21 @@ pub struct Version {
     pub cache: Option<Caching>,
 }
 
-/// Wrangler's `cache` setting, for the default export.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Wrangler's `cache` setting.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Caching {
+    /// For the entrypoints that are not named below.
     pub is_on: bool,
     pub is_across_versions: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub entrypoints: BTreeMap<String, bool>,
+}
+
+impl Caching {
+    /// `None` is the default export.
+    pub fn is_on_for(&self, entrypoint: Option<&str>) -> bool {
+        self.entrypoints.get(entrypoint.unwrap_or("default")).copied().unwrap_or(self.is_on)
+    }
 }
 
 impl Version {

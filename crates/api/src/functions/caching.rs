@@ -1,5 +1,7 @@
 //! Wrangler's `cache` setting, at the top of a config and for each of its `exports`.
 
+use std::collections::BTreeMap;
+
 use leasehold_model::{
     Format,
     version::{Caching, Code},
@@ -16,20 +18,21 @@ pub struct Options {
     cross_version_cache: bool,
 }
 
-/// Leaves out what the cluster can't do, with a warning.
+/// `Some` wherever the config names it, since the code may then call `ctx.cache`. Before format 5 it gives a warning.
 pub fn read(call: &Call, top: Option<Options>, exports: &Exports, code: &Code) -> Option<Caching> {
-    let named =
-        exports.iter().filter(|(name, it)| *name != "default" && it.cache.is_some_and(|it| it.enabled));
-    named.for_each(|(name, _)| warnings::has_no_effect(&format!("exports.{name}.cache")));
-    let default = exports.get("default").and_then(|it| it.cache);
-    // Wherever it is named, the code may call `ctx.cache`.
-    let is_named = top.is_some() || exports.values().any(|it| it.cache.is_some());
-    let is_on = default.or(top).is_some_and(|it| it.enabled) && !matches!(code, Code::None);
+    let entrypoints =
+        BTreeMap::from_iter(exports.iter().filter_map(|(name, it)| Some((name.clone(), it.cache?.enabled))));
+    let is_on = top.is_some_and(|it| it.enabled);
     if call.member.format() < Format::V0_6 {
-        if is_on {
+        if is_on || entrypoints.values().any(|is_on| *is_on) {
             warnings::has_no_effect("cache");
         }
         return None;
     }
-    is_named.then(|| Caching { is_on, is_across_versions: top.is_some_and(|it| it.cross_version_cache) })
+    let is_named = (top.is_some() || !entrypoints.is_empty()) && !matches!(code, Code::None);
+    is_named.then(|| Caching {
+        is_on,
+        is_across_versions: top.is_some_and(|it| it.cross_version_cache),
+        entrypoints,
+    })
 }

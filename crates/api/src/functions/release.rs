@@ -262,7 +262,7 @@ async fn with_program(
         assets: None,
         cpu_ms: program.cpu_ms,
         bucket_names: BTreeMap::new(),
-        cache: program.cache,
+        cache: program.cache.clone(),
     })
 }
 

@@ -154,9 +154,9 @@ impl Service for Cache {
 
 impl Cache {
     pub async fn binding(&self, tenant: &Tenant, version: &Version, mut request: Request) -> Response {
-        // The Cache API never sends one, and `ctx.cache` shares its channel.
+        // The Cache API never sends one, and Workers Cache shares its channel.
         if request.method() == Method::POST {
-            return self.workers.purge(tenant, version.function, request).await;
+            return self.workers.answer_process(tenant, version, request).await;
         }
         // The default cache has no name, which is not the same as an empty one.
         let name = format!("{:?}", request.headers().get("cf-cache-namespace"));

@@ -2,6 +2,8 @@
 // services/src/cache/workers/asking.rs is the other end.
 
 import workers from "cloudflare-internal:workers";
+import { cacheFetchesWith } from "leasehold:entrypoints";
+import { cachedFetch } from "leasehold:inner";
 import { apply, defineProperty, getOwnPropertyDescriptor } from "leasehold:primordials";
 import { NOTHING } from "leasehold:stubs";
 import { intercept } from "leasehold:watching";
@@ -11,9 +13,11 @@ const { stringify } = JSON;
 /** @type {Fetcher} */
 let node;
 
-/** @param {{ node: Fetcher }} bindings */
+/** @param {{ node: Fetcher, entrypoints: { named: Record<string, boolean>, others: boolean } }} bindings */
 export function connect(bindings) {
   ({ node } = bindings);
+  const { named, others } = bindings.entrypoints;
+  cacheFetchesWith((name, props, stub) => ((Object.hasOwn(named, name) ? named[name] : others) ? cachedFetch(node, name, props, stub) : undefined));
   return NOTHING;
 }
 

@@ -7,7 +7,7 @@
 import current from "cloudflare-internal:env";
 import workers from "cloudflare-internal:workers";
 import { watchAnswers } from "leasehold:answered";
-import { nameEntrypoints, ownEntrypoint } from "leasehold:entrypoints";
+import { fetchOf, nameEntrypoints, ownEntrypoint } from "leasehold:entrypoints";
 import { alone, send } from "leasehold:lanes";
 import { apply, defineProperty, sealed } from "leasehold:primordials";
 import "leasehold:requests";
@@ -127,7 +127,10 @@ export class StubProxy extends workers.WorkerEntrypoint {
     const forward = (call, way, hasBody) => (own ? call(own) : send(routeOf(props), call, "proxied", way, hasBody));
     /** @type {Record<string | symbol, Function | undefined>} */
     const handlers = {
-      fetch: (/** @type {Request} */ request) => forward((stub) => stub.fetch(request), keepingUrl(request), request.body !== null).catch(rethrow),
+      fetch(/** @type {Request} */ request) {
+        const cached = own && fetchOf(props.target, props.options?.props, own);
+        return (cached ? cached(request) : forward((stub) => stub.fetch(request), keepingUrl(request), request.body !== null)).catch(rethrow);
+      },
       async connect(/** @type {Socket} */ near) {
         const { localAddress } = await near.opened;
         const far = forward((stub) => stub.connect(localAddress, { allowHalfOpen: true }));

@@ -311,3 +311,103 @@ async fn a_purge_is_not_forgotten_with_the_node_that_took_it() {
         (&json!(0), &json!(1))
     );
 }
+
+/// The default export is a gateway with no cache, and `front` has no setting at all.
+async fn start_gateway(nodes: usize) -> (Fleet, App, App) {
+    let (fleet, app) = start(nodes).await;
+    let off = json!({ "type": "worker", "cache": { "enabled": false } });
+    fleet
+        .deploy(
+            script(json!({ "enabled": true }))
+                .set("exports", json!({ "default": off, "Uncached": off }))
+                .again(),
+        )
+        .await;
+    let bind = |name, entrypoint, props| json!({ "type": "service", "name": name, "service": "shop", "entrypoint": entrypoint, "props": props });
+    let front = Script::new("front", include_str!("workers_cache.js"))
+        .binding(bind("ANN", "Inner", json!({ "user": "ann" })))
+        .binding(bind("BOB", "Inner", json!({ "user": "bob" })))
+        .binding(bind("NONE", "Missing", json!({})));
+    let front = fleet.deploy(front).await;
+    (fleet, app, front)
+}
+
+async fn pass_on(app: &App, path: &str, how: Value, headers: Headers<'_>) -> Reply {
+    get(app, path, &[headers, &[("pass-on", &how.to_string())]].concat()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_from_inside_share_answers_only_with_the_same_entrypoint_and_props() {
+    let (_fleet, app, front) = start_gateway(3).await;
+    let of = |user| json!({ "to": "Inner", "props": { "user": user } });
+    let callers = [
+        (&app, of("ann"), 1),
+        (&app, of("cy"), 1),
+        (&front, json!({ "to": "BOB" }), 1),
+        (&app, json!({ "to": "Inner" }), 1),
+        (&app, json!({ "to": "Uncached" }), 30),
+        (&app, json!({ "to": "Inner", "props": "ann", "isMap": true }), 30),
+    ];
+    let mut all = BTreeSet::new();
+    for (app, how, different) in callers {
+        let seen =
+            answers_to_crowd(app, "/", &[&[LONG, ("give-pause", "200"), ("pass-on", &how.to_string())]])
+                .await;
+        assert!(seen[0].len() == different && all.is_disjoint(&seen[0]), "{how}: {seen:?}");
+        all.extend(seen.into_iter().flatten());
+    }
+    for expected in ["MISS", "HIT"] {
+        let reply = pass_on(&front, "/", json!({ "to": "ANN" }), &[LONG, ("give-cache-tag", "a")]).await;
+        assert_eq!((status(&reply), reply.header("props")), (expected, Some(r#"{"user":"ann"}"#)));
+        assert!(
+            reply.header("cache-tag").is_none()
+                && !reply.headers.keys().any(|it| it.as_str().starts_with("leasehold"))
+        );
+    }
+    purge(&app.via(1), "/purge", json!({ "tags": ["a"] })).await;
+    let thrown = pass_on(&front, "/", json!({ "to": "ANN" }), &[("give-throws", "sold out")]).await;
+    assert_eq!((thrown.status.as_u16(), thrown.text()), (599, "sold out".into()));
+    assert_eq!(pass_on(&front, "/", json!({ "to": "NONE" }), &[]).await.status, 599);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_chooses_keys_and_lifetimes_and_gets_stale_and_streamed_answers() {
+    let (_fleet, app, _) = start_gateway(1).await;
+    let chosen = json!({ "to": "Inner", "cf": { "cacheKey": "one", "cacheControl": "max-age=600" } });
+    let first = pass_on(&app, "/a", chosen.clone(), &[("give-cache-control", "no-store")]).await;
+    let second = pass_on(&app, "/b", chosen, &[]).await;
+    assert_eq!((status(&first), status(&second), first.text()), ("MISS", "HIT", second.text()));
+
+    let inner =
+        async |path, headers: Headers<'_>| pass_on(&app, path, json!({ "to": "Inner" }), headers).await;
+    let tagged = [LONG, ("give-etag", "\"a\"")];
+    let old = inner("/tagged", &tagged).await.text();
+    assert_eq!(inner("/tagged", &[("range", "bytes=1-2")]).await.text(), old[1..3]);
+    assert_eq!(inner("/tagged", &[("if-none-match", "\"a\"")]).await.status, 304);
+    purge(&app, "/invalidate", json!({ "purgeEverything": true })).await;
+    for (headers, expected) in
+        [(&[("give-throws", "no")][..], "STALE"), (&tagged, "REVALIDATED"), (&[], "HIT")]
+    {
+        let reply = inner("/tagged", headers).await;
+        assert_eq!((status(&reply), reply.text()), (expected, old.clone()));
+    }
+    let old = inner("/lax", &[("give-cache-control", "max-age=0, stale-while-revalidate=600")]).await.text();
+    let is_refreshed = async || Some(inner("/lax", &[LONG]).await).filter(|reply| reply.text() != old);
+    assert_eq!(status(&eventually("it is refreshed", is_refreshed).await), "HIT");
+
+    for expected in ["MISS", "HIT"] {
+        let head = ask(&app, Method::HEAD, "/head", &[LONG, ("pass-on", r#"{"to":"Inner"}"#)]).await;
+        assert_eq!((status(&head), inner("/head", &[]).await.text().len()), (expected, 36));
+        let packed = inner("/packed", &[LONG, ("give-content-encoding", "gzip")]).await;
+        assert_eq!((status(&packed), packed.text().len()), (expected, 36));
+        let moved = inner("/moved", &[LONG, ("give-status", "301")]).await;
+        assert_eq!((status(&moved), moved.status.as_u16()), (expected, 301));
+        let large = inner("/large", &[LONG, ("give-size", "18000000"), ("give-endless", "no")]).await;
+        assert_eq!((status(&large), large.text().len()), ("MISS", 18_000_000));
+    }
+    let endless = app
+        .request(Method::GET, "/endless")
+        .header("give-endless", "yes")
+        .header("pass-on", r#"{"to":"Inner"}"#);
+    assert_eq!(endless.send().await.unwrap().chunk().await.unwrap().unwrap().len(), 36);
+}

@@ -73,7 +73,7 @@ impl Options {
 
 impl WorkersCache {
     /// The request's path ends in `purge` or `invalidate`, and the answer has the form of Cloudflare's API.
-    pub(crate) async fn purge(&self, tenant: &Tenant, function: FunctionId, request: Request) -> Response {
+    pub(super) async fn purge(&self, tenant: &Tenant, function: FunctionId, request: Request) -> Response {
         let is_soft = request.uri().path().ends_with("/invalidate");
         let mut body = Incoming::new(request.into_body());
         let options = body.json::<Options>(LONGEST_REQUEST).await;

@@ -65,12 +65,14 @@ impl Parts {
 }
 
 impl Slot {
-    pub fn of(scope: &Scope, request: &Request) -> Self {
+    /// Requests from outside have an empty `partition`, and no `custom` key in place of their path and query.
+    pub fn within(scope: &Scope, partition: &str, custom: Option<&str>, request: &Request) -> Self {
         let (mut parts, url, headers) = (Parts::default(), request.uri(), request.headers());
+        parts.add(partition);
         parts.add(scope.version.map_or([0; 16], |version| version.0));
         parts.add(url.scheme_str().unwrap_or_default());
         parts.add(url.authority().map_or("", |host| host.as_str()));
-        parts.add(url.path_and_query().map_or("", |path| path.as_str()));
+        parts.add(custom.or(url.path_and_query().map(|path| path.as_str())).unwrap_or_default());
         // Whoever has signed in gets only what was said to be for all who have.
         parts.add([u8::from(headers.contains_key(AUTHORIZATION))]);
         KEYED_HEADERS.iter().for_each(|name| parts.add_header(headers, name));

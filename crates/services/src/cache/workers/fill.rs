@@ -26,7 +26,7 @@ use crate::{cache::policy, wire};
 
 pub(super) const LARGEST_BODY: usize = 16 << 20;
 /// The cache answers these itself, out of the whole.
-const PARTIAL_HEADERS: [&str; 4] = ["range", "if-range", "if-none-match", "if-modified-since"];
+pub(super) const PARTIAL_HEADERS: [&str; 4] = ["range", "if-range", "if-none-match", "if-modified-since"];
 /// No client can end a refresh by leaving. It is as long as work in `waitUntil` may take.
 const LONGEST_REFRESH: Duration = Duration::from_secs(30);
 
@@ -98,7 +98,6 @@ impl WorkersCache {
         request: Request,
         function: impl FnOnce(Request) -> F,
     ) {
-        fill.old_stands_in = true;
         let refresh = async {
             if self.ask_region(&mut fill, known).await.is_none() {
                 let (mut head, body) = request.into_parts();

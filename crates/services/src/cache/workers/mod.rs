@@ -10,6 +10,7 @@
 //! | `flights`, `region` | One call of the function for all who miss, on a node and across its region |
 //! | `fill` | That call |
 //! | `purges`, `register`, `following` | A function's purges, the node that orders them, and the nodes that heed them |
+//! | `inner` | The same for calls from inside, which the callee's process asks about |
 //! | `asking` | The ways to ask for a purge |
 
 mod asking;
@@ -17,6 +18,7 @@ mod entry;
 mod fill;
 mod flights;
 mod following;
+mod inner;
 mod purges;
 mod region;
 mod register;
@@ -35,6 +37,7 @@ use self::{
     fill::Fill,
     flights::{Flights, Outcome, Role},
     following::Following,
+    inner::{Runs, WantsRefresh},
     register::Register,
 };
 
@@ -44,8 +47,8 @@ const BODIES_BYTES: u64 = 2 * STORE_BYTES as u64;
 /// For the purges that a node orders, and as much for those that it heeds.
 const PURGES_BYTES: usize = 32 << 20;
 const PURGES_AT_ONCE: u64 = 1024;
-/// How many calls of others a request may wait for before it makes its own.
-const MOST_WAITS: usize = 4;
+/// How many calls of others a request may wait for before it makes its own. One that fails or is late counts twice.
+const MOST_WAITS: usize = 8;
 /// The least time between calls for one key while purges can't be heard of, when each serves only those who came before it.
 const UNSURE_PACE: Duration = Duration::from_millis(100);
 
@@ -79,6 +82,15 @@ enum Status {
 
 const STATUS_NAMES: [&str; 7] = ["HIT", "MISS", "EXPIRED", "REVALIDATED", "UPDATING", "STALE", "BYPASS"];
 
+/// Who fetches the next answer while a stale one may be served.
+#[derive(Clone, Copy, PartialEq)]
+enum Refresher {
+    Task,
+    /// It is told to, and asks again.
+    Caller,
+    ThisRequest,
+}
+
 #[derive(Clone)]
 enum Kept {
     Entry(Arc<Entry>),
@@ -100,6 +112,7 @@ pub struct Shared {
     registers: FairLru<FunctionId, Arc<Register>>,
     followed: FairLru<FunctionId, Arc<Following>>,
     purging: Shares,
+    runs: Runs,
     answers: [metrics::Counter; STATUS_NAMES.len()],
 }
 
@@ -121,6 +134,7 @@ impl WorkersCache {
             claims: Flights::default(),
             registers: FairLru::new(PURGES_BYTES),
             followed: FairLru::new(PURGES_BYTES),
+            runs: Runs::default(),
             purging: Shares::new(PURGES_AT_ONCE),
             answers: STATUS_NAMES
                 .map(|it| metrics::counter!("leasehold_cache_answers_total", "status" => it)),
@@ -161,10 +175,21 @@ impl WorkersCache {
         F: Future<Output = Result<Response, E>> + Send + 'static,
         E: Send + 'static,
     {
-        let (key, arrived) = (Slot::of(&scope, &request), self.now());
+        self.serve_as(scope, Slot::within(&scope, "", None, &request), Refresher::Task, request, function)
+            .await
+    }
+
+    async fn serve_as<E: Send + 'static, F: Future<Output = Result<Response, E>> + Send + 'static>(
+        &self,
+        scope: Scope,
+        key: Slot,
+        refresher: Refresher,
+        request: Request,
+        function: impl FnOnce(Request) -> F + Send + 'static,
+    ) -> Result<Response, E> {
+        let arrived = self.now();
         let following = self.following(&scope);
-        let purges = self.purges_until(arrived, &scope, &following).await;
-        let (mut waits, mut last_wait, mut offered) = (0, Outcome::Done, None);
+        let (mut waits, mut last_wait, mut offered, mut purges) = (0, Outcome::Done, None, None);
         let fill = loop {
             let (slot, kept) = self.look(scope.tenant, key, request.headers());
             let mut fill = Fill::new(scope, slot, &following);
@@ -173,6 +198,9 @@ impl WorkersCache {
                 Some(Kept::Pass) => break fill.passing(),
                 None => None,
             };
+            if waits == 0 {
+                purges = self.purges_until(arrived, &scope, &following).await;
+            }
             let known = offered.or(entry.as_ref().map(|entry| entry.id()));
             let fit = entry.as_ref().map_or(Use::None, |entry| entry.use_at(arrived, purges.as_deref()));
             let answer = |status| {
@@ -183,12 +211,18 @@ impl WorkersCache {
                 return Ok(answer(Status::Hit));
             }
             fill.old = entry.clone().filter(|_| fit != Use::None);
-            fill.old_stands_in = fit == Use::OnError;
-            if fit == Use::WhileUpdating {
-                let response = answer(Status::Updating);
-                if let Role::Lead(lead) = self.flights.join(slot) {
-                    fill.lead = Some(lead);
-                    leasehold_tasks::spawn(self.clone().refresh(fill, known, request, function));
+            fill.old_stands_in = matches!(fit, Use::OnError | Use::WhileUpdating);
+            if fit == Use::WhileUpdating && refresher != Refresher::ThisRequest {
+                let mut response = answer(Status::Updating);
+                match self.flights.join(slot) {
+                    Role::Lead(_) if refresher == Refresher::Caller => {
+                        _ = response.extensions_mut().insert(WantsRefresh)
+                    }
+                    Role::Lead(lead) => {
+                        fill.lead = Some(lead);
+                        leasehold_tasks::spawn(self.clone().refresh(fill, known, request, function));
+                    }
+                    Role::Wait(_) => {}
                 }
                 return Ok(response);
             }
@@ -196,11 +230,10 @@ impl WorkersCache {
                 return Ok(answer(Status::Stale));
             }
             // Waiting is of use only if the next answer is likely to be shared.
-            if !entry.as_ref().map_or(last_wait == Outcome::Done, |it| it.is_shared()) || waits == MOST_WAITS
+            if !entry.as_ref().map_or(last_wait == Outcome::Done, |it| it.is_shared()) || waits >= MOST_WAITS
             {
                 break fill;
             }
-            waits += 1;
             match self.flights.join(slot) {
                 Role::Wait(_) if last_wait == Outcome::Late && fill.old_stands_in => {
                     return Ok(answer(Status::Stale));
@@ -220,6 +253,7 @@ impl WorkersCache {
                     }
                 },
             }
+            waits += if last_wait == Outcome::Done { 1 } else { 2 };
             // It may be a long poll, which nobody should wait for again.
             if last_wait == Outcome::Late {
                 self.store.get_or_insert(scope.tenant, &slot, || Kept::Pass, 0);
