@@ -149,6 +149,9 @@ pub struct Renewal {
     /// The one defect that 0.3.0 knows.
     #[serde(default)]
     pub bad_disk: bool,
+    /// Objects run on it whose shards have left, so a drain isn't over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_stragglers: bool,
     /// How far its log holds saved records, and its last checkpoint.
     #[serde(default)]
     pub needed_slots: Slot,

@@ -85,6 +85,7 @@ fn request() -> Request {
         pauses: None,
         defect: None,
         bad_disk: false,
+        has_stragglers: false,
         needed_slots: Slot(0),
         owners_lengths: Default::default(),
         shared_lengths: Default::default(),

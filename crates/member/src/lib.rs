@@ -359,6 +359,10 @@ impl Member {
         if let Some(answer) = self.shared.answer_for_scribes(&message).await {
             return answer;
         }
+        if Storage::is_from_stragglers(&message) {
+            let Some((_, storage)) = self.incarnation() else { return Bytes::new() };
+            return storage.act_as_heir(message).await.unwrap_or_default();
+        }
         let reply = match Request::decode(&message) {
             Ok(Request::Ping) if self.is_well() => Reply::Done,
             Ok(Request::Ping) => Reply::NotYet,

@@ -75,6 +75,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             pauses: Some(shared.pauses.read(sent)).filter(|pauses| pauses.count > 0),
             defect,
             bad_disk: defect == Some(Defect::BadDisk),
+            has_stragglers: storage.has_stragglers(),
             needed_slots: storage.needed_slots(),
             checkpoint: storage.last_checkpoint(),
             owners_lengths: storage.owners_lengths(),

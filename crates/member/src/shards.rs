@@ -1,17 +1,21 @@
 //! Keeps an incarnation's storage in step with the map: adopts what it is assigned, releases what
 //! is recalled, and forgets a released shard only once the map shows that the leader has heard.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, future::join};
 use leasehold_control::{
     Span, Standing,
     state::{Map, RangeMap},
     watch::{until, update},
     wire::{Defect, Handover, Intent, Request},
 };
-use leasehold_model::{Epoch, GroupId, Incarnation, ShardId};
-use leasehold_storage::{Assignment, Storage};
+use leasehold_model::{Epoch, Format, GroupId, Incarnation, ShardId, Tick};
+use leasehold_storage::{Assignment, Deposed, Estate, Heir, Owners, Storage};
 use leasehold_timing::steps::step;
 
 use super::{Heirs, Shared, View, Workload};
@@ -21,6 +25,22 @@ const WARM_UP: Duration = Duration::from_millis(200);
 /// It gets this much for each function of the groups that move, if that is more, up to a limit.
 const WARM_UP_EACH: Duration = Duration::from_millis(20);
 const LONGEST_WARM_UP: Duration = Duration::from_millis(1500);
+/// A node that stops forces its stragglers out within this.
+const LONGEST_STRAGGLING: Duration = Duration::from_secs(45);
+
+struct MapOwners(Map);
+
+impl Owners for MapOwners {
+    fn of(&self, shard: ShardId) -> Option<Heir> {
+        let holding = self.0.holdings.get(shard);
+        let node = holding.owner.filter(|node| self.is_live(*node))?;
+        Some(Heir { node, address: self.0.nodes[&node].address.clone(), epoch: holding.epoch })
+    }
+
+    fn is_live(&self, node: Incarnation) -> bool {
+        self.0.is_live(node)
+    }
+}
 
 pub(super) struct Holder {
     incarnation: Incarnation,
@@ -97,6 +117,7 @@ impl Shared {
     pub(super) fn publish_view(&self, holder: &mut Option<Holder>, map: Map) {
         // An expired node's shards leave it without a release, so there is nothing to catch up on.
         let local = holder.as_mut().filter(|holder| map.is_live(holder.incarnation)).map(|holder| {
+            holder.storage.follow_owners(self.transport.clone(), Arc::new(MapOwners(map.clone())));
             holder.catch_up(&map);
             update(&self.inheriting, holder.inheriting());
             (holder.incarnation, holder.storage.clone())
@@ -124,6 +145,29 @@ fn heirs_of(map: &Map, node: Incarnation) -> Heirs {
     heirs
 }
 
+type Held = Vec<(ShardId, Epoch)>;
+
+struct Recall<'a> {
+    shared: &'a Shared,
+    node: Incarnation,
+    storage: &'a Storage,
+    workload: &'a dyn Workload,
+    began: Tick,
+}
+
+fn recalled(view: &View, node: Incarnation) -> Held {
+    let runs = view.map.runs_of(node).filter(|(_, holding)| holding.leaving);
+    runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch))).collect()
+}
+
+fn is_urgent(view: &View, node: Incarnation) -> bool {
+    view.map.runs_of(node).any(|(_, holding)| holding.is_urgent)
+}
+
+fn has_bad_disk(defects: &BTreeSet<Defect>) -> bool {
+    defects.contains(&Defect::BadDisk)
+}
+
 /// Releases recalled shards and reports each release. Returns if the storage is deposed.
 pub(super) async fn release_recalled(
     shared: &Shared,
@@ -131,48 +175,103 @@ pub(super) async fn release_recalled(
     storage: &Storage,
     workload: &dyn Workload,
 ) {
-    let recalled = |view: &View| -> Vec<(ShardId, Epoch)> {
-        let runs = view.map.runs_of(node).filter(|(_, holding)| holding.leaving);
-        runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch))).collect()
-    };
-    let has_bad_disk = |defects: &BTreeSet<Defect>| defects.contains(&Defect::BadDisk);
-    let is_urgent = |view: &View| view.map.runs_of(node).any(|(_, holding)| holding.is_urgent);
-    let until_unfit = || async {
+    loop {
+        until(&shared.view, |view| !recalled(view, node).is_empty()).await;
+        let recall = Recall { shared, node, storage, workload, began: shared.env.now() };
+        step("taken up by the owner", recalled(&recall.view(), node).into_iter().map(|(shard, _)| shard));
+        let held =
+            if recall.may_leave_stragglers() { recall.at_once().await } else { recall.at_rest().await };
+        let Ok(spans) = held.map(Span::gather_by) else { return };
+        let has_left = |view: &View, (span, epoch): &(Span, Epoch)| {
+            view.map.holdings.runs(*span).all(|(_, now)| now.owner != Some(node) || now.epoch != *epoch)
+        };
+        until(&shared.view, |view| spans.iter().all(|span| has_left(view, span))).await;
+    }
+}
+
+impl Recall<'_> {
+    fn view(&self) -> Arc<View> {
+        self.shared.view.borrow().clone()
+    }
+
+    fn can_serve(&self) -> bool {
+        !self.shared.is_hurried.load(Ordering::Relaxed) && !has_bad_disk(&self.shared.defects.borrow())
+    }
+
+    fn has_heirs(&self) -> bool {
+        let map = &self.view().map;
+        let serves = |heir| map.standing(heir) == Some(Standing::Serving);
+        map.runs_of(self.node).all(|(_, holding)| !holding.leaving || holding.heir.is_some_and(serves))
+    }
+
+    /// A straggler needs a node on which it can run and be reached, and an owner to take its commits.
+    fn may_leave_stragglers(&self) -> bool {
+        let map = &self.view().map;
+        map.format() >= Format::V0_6
+            && map.standing(self.node) != Some(Standing::Sidelined)
+            && self.can_serve()
+            && self.has_heirs()
+    }
+
+    async fn until_unfit(&self) {
+        let Self { shared, node, .. } = *self;
         tokio::select! {
             biased;
             () = until(&shared.view, |view| view.map.standing(node) == Some(Standing::Sidelined)) => {}
-            () = until(&shared.view, |view| is_urgent(view)) => {}
+            () = until(&shared.view, |view| is_urgent(view, node)) => {}
             () = until(&shared.defects, has_bad_disk) => {}
         }
-    };
-    loop {
-        until(&shared.view, |view| !recalled(view).is_empty()).await;
-        let began = shared.env.now();
-        let first = BTreeSet::from_iter(recalled(&shared.view.borrow()).into_iter().map(|(shard, _)| shard));
-        step("taken up by the owner", first.iter().copied());
+    }
+
+    /// Gives the shards that it has released. It asks nothing of what runs on them.
+    async fn at_once(&self) -> Result<Held, Deposed> {
+        let (Self { shared, node, storage, workload, .. }, view) = (self, self.view());
+        let held = recalled(&view, *node);
+        let shards = Vec::from_iter(held.iter().map(|(shard, _)| *shard));
+        let warming =
+            join(shared.env.sleep(warm_up(shared, &shards)), workload.until_warm(heirs_of(&view.map, *node)));
+        tokio::select! {
+            biased;
+            () = self.until_unfit() => {}
+            // Released shards have no owner until the leader hears, so don't start without one. An urgent order has just come from it.
+            _ = warming.then(|_| shared.link.tell(&Request::Ping)) => {}
+        }
+        if !self.may_leave_stragglers() {
+            return Ok(Held::new());
+        }
+        let served_for = shared.env.now() - self.began;
+        step("heirs warm", shards.iter().copied());
+        self.report(&held, storage.release_at_once(&shards).await?, served_for, served_for).await;
+        Ok(held)
+    }
+
+    /// Gives the shards that it has released, each once all of its objects had left.
+    async fn at_rest(&self) -> Result<Held, Deposed> {
+        let Self { shared, node, storage, workload, began } = *self;
+        let first = BTreeSet::from_iter(recalled(&self.view(), node).into_iter().map(|(shard, _)| shard));
+        let has_waited = self.view().map.format() < Format::V0_6;
+        let all_back = shared.env.timeout(LONGEST_STRAGGLING, storage.until_all_back(&first));
         let is_hurried = tokio::select! {
             biased;
-            () = until_unfit() => true,
-            // A node that stops has waited already.
-            () = until(&shared.wish, |wish| *wish == Intent::Drain) => true,
-            () = workload.finish_work(first.iter().copied().collect()) => false,
+            () = self.until_unfit() => true,
+            // A node that stops has waited already, unless it could count on leaving stragglers.
+            () = until(&shared.wish, |wish| *wish == Intent::Drain), if has_waited || !self.can_serve() => true,
+            _ = join(workload.finish_work(first.iter().copied().collect()), all_back) => false,
         };
-        let view = shared.view.borrow().clone();
-        let mut held = recalled(&view);
+        let view = self.view();
+        let mut held = recalled(&view, node);
         // Shards that were recalled meanwhile get a wait of their own.
         held.retain(|(shard, _)| is_hurried || first.contains(shard));
         if held.is_empty() {
-            continue;
+            return Ok(held);
         }
         let shards: Vec<_> = held.iter().map(|(shard, _)| *shard).collect();
         step("work finished", shards.iter().copied());
         if view.map.standing(node) != Some(Standing::Sidelined) {
-            let can_serve =
-                !shared.is_hurried.load(Ordering::Relaxed) && !has_bad_disk(&shared.defects.borrow());
             let heirs = heirs_of(&view.map, node);
-            if !can_serve || heirs.is_empty() {
+            if !self.can_serve() || heirs.is_empty() {
                 shared.env.sleep(WARM_UP).await;
-            } else if is_urgent(&view) {
+            } else if is_urgent(&view, node) {
                 workload.on_urgent_recall(shards.clone()).await;
             } else {
                 let lightened = workload.on_recall(shards.clone(), heirs);
@@ -181,7 +280,7 @@ pub(super) async fn release_recalled(
         }
         tokio::select! {
             biased;
-            () = until_unfit() => {}
+            () = self.until_unfit() => {}
             () = workload.finish_alarms(shards.clone()) => {}
         }
         // Released shards have no owner until the leader hears, so don't start without one.
@@ -192,25 +291,25 @@ pub(super) async fn release_recalled(
         while let Some((shards, prepared)) = parts.next().await {
             let calls_ended_after = shared.env.now() - began;
             step("objects left", shards.iter().copied());
-            let Ok(estate) = storage.release(&shards).await else { return };
-            step("released", shards.iter().copied());
+            let estate = storage.release(&shards).await?;
             drop(prepared);
             let shards = BTreeSet::from_iter(shards);
             let released = Vec::from_iter(held.iter().copied().filter(|(shard, _)| shards.contains(shard)));
-            shared.link.tell(&Request::Released(node, Handover::new(&released, &estate))).await;
-            let took = shared.env.now() - began;
-            tracing::info!(
-                shards = shards.len(),
-                ?served_for,
-                ?calls_ended_after,
-                ?took,
-                "handed shards over"
-            );
+            self.report(&released, estate, served_for, calls_ended_after).await;
         }
-        let spans = Span::gather_by(held);
-        let has_left = |view: &View, (span, epoch): &(Span, Epoch)| {
-            view.map.holdings.runs(*span).all(|(_, now)| now.owner != Some(node) || now.epoch != *epoch)
-        };
-        until(&shared.view, |view| spans.iter().all(|span| has_left(view, span))).await;
+        Ok(held)
+    }
+
+    async fn report(
+        &self,
+        released: &Held,
+        estate: Estate,
+        served_for: Duration,
+        calls_ended_after: Duration,
+    ) {
+        step("released", released.iter().map(|(shard, _)| *shard));
+        self.shared.link.tell(&Request::Released(self.node, Handover::new(released, &estate))).await;
+        let took = self.shared.env.now() - self.began;
+        tracing::info!(shards = released.len(), ?served_for, ?calls_ended_after, ?took, "handed shards over");
     }
 }

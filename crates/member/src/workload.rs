@@ -28,6 +28,13 @@ pub trait Workload: Send + Sync + 'static {
         std::future::pending().boxed()
     }
 
+    /// All that runs before shards leave at once, and not even this if the move is urgent. It must end within three seconds.
+    fn until_warm(&self, _heirs: Heirs) -> BoxFuture<'_, ()> {
+        async {}.boxed()
+    }
+
+    /// This and the rest are for shards that can leave no stragglers: below format 5, from an unfit node, or with no heir.
+    ///
     /// Runs first when shards are recalled, for as long as it likes. It is dropped if the node comes to be in a hurry.
     fn finish_work(&self, _shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
         async {}.boxed()

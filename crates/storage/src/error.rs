@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 pub use leasehold_log::Deposed;
 use leasehold_log::ReadError;
-use leasehold_model::ObjectKey;
+use leasehold_model::{Incarnation, ObjectKey};
 
 use crate::format::{Malformed, frame::NEWER};
 
@@ -21,6 +21,9 @@ pub enum OpenError {
     /// Ask the map again.
     #[error("the object's shard is not on this node")]
     NotHere,
+    /// Its shard is here, but it is a straggler. Call it there.
+    #[error("the object still runs on an earlier owner")]
+    At(Incarnation),
     #[error("this node has been deposed")]
     Deposed,
     #[error(transparent)]

@@ -4,9 +4,13 @@ use std::fmt::Debug;
 
 use crate::{
     format::{
-        AlarmBlock, Assigned, Checkpoint, Descent, Framed, IndexBlock, Manifest, Patch, Segment, Sheet, frame,
+        AlarmBlock, Assigned, Bequest, Checkpoint, Descent, Framed, IndexBlock, Manifest, Patch, Segment,
+        Sheet, frame,
     },
-    node::scribes::format::{Bundle, Delivery, Message, Released, SharedSlot},
+    node::{
+        scribes::format::{Bundle, Delivery, Message, Released, SharedSlot},
+        stragglers::message::{Answer, Errand},
+    },
 };
 
 /// Takes the input as a frame, and as the body of a sound one. What is read must survive being stored.
@@ -23,6 +27,9 @@ pub fn formats(input: &[u8]) {
         summary.find(&summary.last);
     }
     read::<Manifest>(input);
+    read::<Bequest>(input);
+    read::<Errand>(input);
+    read::<Answer>(input);
     read::<Checkpoint>(input);
     read::<Assigned>(input);
     read::<Descent>(input);

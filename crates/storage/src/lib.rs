@@ -27,8 +27,8 @@ pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use format::{Descent, MAX_FILE_BYTES, PAGE_BYTES, STATE_PREFIX, TermId};
 pub use holdings::Remains;
 pub use node::{
-    Barred, DueAlarm, Gate, Health, JointGate, ObjectInfo, OpenObject, Options, ShardLoad, Size, Sizes,
-    Storage, Unsaved,
+    Barred, DueAlarm, Gate, Health, Heir, JointGate, ObjectInfo, OpenObject, Options, Owners, ShardLoad,
+    Size, Sizes, Storage, Unsaved,
 };
 pub use packs::{IndexLimits, Unreachable};
 pub use recovery::{

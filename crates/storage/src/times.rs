@@ -84,6 +84,16 @@ pub const BETWEEN_READINGS: Duration = Duration::from_millis(500);
 /// Nobody waits for a swept log's seals to be deleted.
 pub const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
+// Stragglers
+
+/// A party reports this often, and a round waits no longer at the heir.
+pub const PARTY_HEARTBEAT: Duration = Duration::from_millis(250);
+/// Either end gives a party up when it can't hear the other. It is just over a lease, so that a pause which a node
+/// survives costs its stragglers nothing.
+pub const PARTY_SILENCE: Duration = Duration::from_secs(4);
+/// Its process's outputs wait meanwhile. It outlasts a change of leader on a slow store.
+pub const PARTY_WITHOUT_OWNER: Duration = Duration::from_secs(15);
+
 // Commands
 
 /// A command can't wait for ever, so it takes a bucket that is silent for this long to be down.

@@ -103,6 +103,7 @@ impl Leader {
             defect,
             bad_disk,
             load,
+            has_stragglers,
             ..
         } = renewal;
         if self.leases.contains_key(&node) {
@@ -147,7 +148,7 @@ impl Leader {
             tracing::info!(name = self.state.map.nodes[&node].name, ?symptom, "ending a node's lease");
             // This renewal is not granted, so there is no need to wait it out.
             self.leases.entry(node).and_modify(|lease| lease.heard = last_heard);
-        } else if !self.has_drained(now, node) {
+        } else if !self.has_drained(now, node) || has_stragglers {
             return Reply::Granted(grant);
         }
         self.leases.entry(node).and_modify(|lease| lease.dismissed = true);

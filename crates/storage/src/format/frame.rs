@@ -27,21 +27,29 @@ pub trait Framed: Wire {
     const MAGIC: [u8; 3];
 
     fn to_frame(&self) -> Bytes {
-        let mut body = Vec::new();
-        self.put(&mut body);
-        wrap(Self::MAGIC, &body)
+        encode(self)
     }
 
     fn from_frame(frame: &[u8]) -> Decoded<Self> {
-        let compressed = verify(Self::MAGIC, frame)?;
-        let length = number_at(frame, 8)?;
-        ensure(length / BEST_RATIO <= compressed.len(), "its length is impossible")?;
-        let body = lz4_flex::block::decompress(compressed, length);
-        let mut body = Bytes::from(body.map_err(|_| Malformed("it does not decompress"))?);
-        let value = Self::take(&mut body)?;
-        ensure(body.is_empty(), "bytes follow its end")?;
-        Ok(value)
+        decode(frame)
     }
+}
+
+pub fn encode<T: Framed>(value: &T) -> Bytes {
+    let mut body = Vec::new();
+    value.put(&mut body);
+    wrap(T::MAGIC, &body)
+}
+
+pub fn decode<T: Framed>(frame: &[u8]) -> Decoded<T> {
+    let compressed = verify(T::MAGIC, frame)?;
+    let length = number_at(frame, 8)?;
+    ensure(length / BEST_RATIO <= compressed.len(), "its length is impossible")?;
+    let body = lz4_flex::block::decompress(compressed, length);
+    let mut body = Bytes::from(body.map_err(|_| Malformed("it does not decompress"))?);
+    let value = T::take(&mut body)?;
+    ensure(body.is_empty(), "bytes follow its end")?;
+    Ok(value)
 }
 
 pub fn wrap(magic: [u8; 3], body: &[u8]) -> Bytes {

@@ -8,7 +8,9 @@ use leasehold_bucket::BucketUrl;
 use leasehold_model::{Incarnation, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Block, Decoded, Epochs, Fingerprint, Framed, Malformed, Pack, Run, ShardSet, Wire, wire_struct};
+use super::{
+    Bequest, Block, Decoded, Epochs, Fingerprint, Framed, Malformed, Pack, Run, ShardSet, Wire, wire_struct,
+};
 
 pub const STATE_PREFIX: &str = "state/";
 
@@ -123,6 +125,11 @@ wire_struct!(Manifest { epochs, layers, losses });
 
 impl Framed for Manifest {
     const MAGIC: [u8; 3] = *b"LHE";
+
+    /// Only an heir has a use for an estate's stragglers.
+    fn from_frame(frame: &[u8]) -> Decoded<Self> {
+        Bequest::from_frame(frame).map(|bequest| bequest.manifest)
+    }
 }
 
 impl Manifest {

@@ -1,5 +1,6 @@
 //! Everything that this crate puts in the bucket. `docs/internals/storage-format.md` lays it out.
 
+mod bequest;
 mod descent;
 pub mod frame;
 mod index;
@@ -15,6 +16,7 @@ mod step;
 pub(crate) mod tests;
 mod wire;
 
+pub use bequest::{Bequest, ListedParty, PartyId};
 pub use descent::{Descent, TermId};
 pub use frame::Framed;
 pub use index::{Block, Cover, Index};
@@ -28,5 +30,5 @@ pub use segment::{Commit, Fingerprint, Record, Segment, Touched};
 pub use shards::{Epochs, ShardSet};
 pub use sheet::{Alarm, AlarmBlock, AlarmSpan, Run, SHEET_BLOCKS, Sheet, Summary, alarms_of};
 pub use step::{Checksum, Head, Step};
-pub(crate) use wire::wire_struct;
 pub use wire::{Decoded, Malformed, Wire, ensure};
+pub(crate) use wire::{wire_enum, wire_struct};

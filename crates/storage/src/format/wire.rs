@@ -44,6 +44,30 @@ macro_rules! wire_struct {
 }
 pub(crate) use wire_struct;
 
+/// Implements [`Wire`] for an enum as a byte for its variant, and then that variant's fields.
+macro_rules! wire_enum {
+    ($name:ident { $($tag:literal => $variant:ident { $($field:ident),* }),+ }) => {
+        impl $crate::format::Wire for $name {
+            fn put(&self, out: &mut Vec<u8>) {
+                match self {
+                    $(Self::$variant { $($field),* } => {
+                        out.push($tag);
+                        $($crate::format::Wire::put($field, out);)*
+                    })+
+                }
+            }
+
+            fn take(input: &mut bytes::Bytes) -> $crate::format::Decoded<Self> {
+                match <u8 as $crate::format::Wire>::take(input)? {
+                    $($tag => Ok(Self::$variant { $($field: $crate::format::Wire::take(input)?),* }),)+
+                    _ => Err($crate::format::Malformed("no such kind of message")),
+                }
+            }
+        }
+    };
+}
+pub(crate) use wire_enum;
+
 /// LEB128.
 impl Wire for u64 {
     fn put(&self, out: &mut Vec<u8>) {

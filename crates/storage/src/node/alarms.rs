@@ -99,6 +99,17 @@ impl Alarms {
         }
     }
 
+    /// An alarm that has been offered is not kept waiting for its next retry.
+    pub fn offer_again(&self, place: Place) {
+        let (index, sooner) = &self.by_kind[usize::from(place.1.kind.number())];
+        let mut index = index.lock();
+        if let Some(&Alarm { at_ms, retry: Some(_) }) = index.alarms.get(&place) {
+            index.set(place, None);
+            index.set(place, Some(at_ms));
+            sooner.notify_one();
+        }
+    }
+
     pub fn follow(&self, records: &[Record]) {
         for record in records {
             if let Record::Commit(Commit { place, step, .. }) = record

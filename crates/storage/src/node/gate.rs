@@ -7,12 +7,18 @@
 //!
 //! A slot sent *earlier* proves nothing. It may have landed just before the seal, with its answer
 //! delayed while an heir took newer writes.
+//!
+//! A straggler's output must also meet all three at its shard's owner.
 
 use std::sync::{Arc, atomic::Ordering};
 
 use leasehold_model::{Slot, flaw};
 
-use super::{Standing, StorageNode, grants::Grant};
+use super::{
+    Standing, StorageNode,
+    grants::Grant,
+    stragglers::party::{Ask, Asked, Party},
+};
 use crate::{Deposed, OpenError, times::SLOW_READ};
 
 /// The gate of one object, or of the whole node.
@@ -25,32 +31,39 @@ pub struct Gate {
 impl Gate {
     /// Waits until output that was made before this *call* may leave the node.
     pub fn pass(&self) -> impl Future<Output = Result<(), Deposed>> + Send + use<> {
-        self.node.clone().pass(self.last_commit())
+        self.node.clone().pass_with(self.ask())
     }
 
     /// Whether output that was made before this call may leave at once.
     pub fn is_open(&self) -> bool {
-        self.last_commit().is_ok_and(|commit| {
-            let now = *self.node.standing.borrow();
-            !now.deposed && now.saved(commit) && self.node.is_leased(&now)
-        })
+        self.awaited().is_ok_and(|(commit, party)| party.is_none() && self.node.is_open(commit))
     }
 
-    pub(super) fn last_commit(&self) -> Result<Option<Slot>, Deposed> {
-        let commit = match &self.grant {
-            None => self.node.outbox.last_commit(),
-            Some(grant)
-                if grant.is_void() && !flaw("output-after-release") && !flaw("commit-after-release") =>
-            {
-                return Err(Deposed);
-            }
+    pub(super) fn ask(&self) -> Result<Awaited, Deposed> {
+        let (commit, party) = self.awaited()?;
+        Ok(Awaited { commit, heirs: party.map(|party| Ask::of(&self.node, [&party].into_iter())) })
+    }
+
+    fn awaited(&self) -> Result<(Option<Slot>, Option<Arc<Party>>), Deposed> {
+        let (commit, party) = match &self.grant {
+            None => (self.node.outbox.last_commit(), None),
             Some(grant) => {
+                let course = grant.course();
+                if grant.is_void(&course) && !flaw("output-after-release") && !flaw("commit-after-release") {
+                    return Err(Deposed);
+                }
                 grant.shard_use.passes.fetch_add(1, Ordering::Relaxed);
-                grant.last_commit()
+                (grant.last_commit(), course.party.as_ref().map(|(party, _)| party.clone()))
             }
         };
-        Ok(commit.filter(|_| !flaw("early-reply")))
+        Ok((commit.filter(|_| !flaw("early-reply")), party))
     }
+}
+
+/// What an output waits for: a batch of this node's log, and the owners of the stragglers that it may follow.
+pub(super) struct Awaited {
+    pub commit: Option<Slot>,
+    pub heirs: Option<Asked>,
 }
 
 impl Standing {
@@ -60,6 +73,25 @@ impl Standing {
 }
 
 impl StorageNode {
+    pub(super) fn is_open(&self, commit: Option<Slot>) -> bool {
+        let now = *self.standing.borrow();
+        !now.deposed && now.saved(commit) && self.is_leased(&now)
+    }
+
+    pub(super) fn pass_with(
+        self: Arc<Self>,
+        awaited: Result<Awaited, Deposed>,
+    ) -> impl Future<Output = Result<(), Deposed>> + Send {
+        let (commit, heirs) = awaited.map_or((Err(Deposed), None), |it| (Ok(it.commit), it.heirs));
+        let heirs = heirs.map(|asked| (self.clone(), asked));
+        let here = self.pass(commit);
+        async move {
+            here.await?;
+            let Some((node, asked)) = heirs else { return Ok(()) };
+            node.unless_deposed(asked).await?.map_err(|_| Deposed)
+        }
+    }
+
     pub(super) fn pass(
         self: Arc<Self>,
         commit: Result<Option<Slot>, Deposed>,

@@ -11,14 +11,19 @@ use std::{
     },
 };
 
-use leasehold_model::{Epoch, ObjectKey, ShardId, Slot};
-use parking_lot::Mutex;
+use leasehold_model::{Epoch, ObjectKey, ShardId, Slot, flaw};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
-use super::{StorageNode, object::LargeRestores};
+use super::{
+    StorageNode,
+    joint::Ties,
+    object::LargeRestores,
+    stragglers::{away::Away, message::Deed, party::Party},
+};
 use crate::{
     Fault, OpenError,
-    format::{FileId, Place},
+    format::{Checksum, FileId, ListedParty, Place},
 };
 
 #[derive(Clone)]
@@ -41,6 +46,8 @@ pub enum Phase {
 pub struct Shard {
     pub epoch: Epoch,
     pub phase: Phase,
+    /// The stragglers as of its release, for every estate that it is then given.
+    pub bequeathed: Option<Vec<ListedParty>>,
 }
 
 /// What a shard's holders share. A shard gets one when its first object is opened.
@@ -63,6 +70,19 @@ pub struct ShardLoad {
     pub open: u32,
 }
 
+/// Where a grant's commits go. They are made under this lock, so each is in the log before a release, or in the party after it.
+#[derive(Default)]
+pub struct Course {
+    /// The checksum that its next step follows, if it may straggle.
+    pub checksum: Option<Checksum>,
+    /// Once it does, with how many deeds the party had after its latest.
+    pub party: Option<(Arc<Party>, u64)>,
+    /// Of the process that it has entered.
+    pub ties: Option<Arc<Ties>>,
+    /// Its holder has gone, and its commits have their places in the log.
+    pub is_closing: bool,
+}
+
 pub struct Grant {
     pub place: Place,
     pub epoch: Epoch,
@@ -72,9 +92,40 @@ pub struct Grant {
     diverged: AtomicBool,
     only_copy: AtomicBool,
     wanted: watch::Sender<bool>,
+    course: Mutex<Course>,
+    is_left_behind: watch::Sender<bool>,
 }
 
 impl Grant {
+    fn new(place: Place, epoch: Epoch, shard_use: Arc<ShardUse>) -> Arc<Self> {
+        let (committed, diverged, only_copy, wanted, course, is_left_behind) = Default::default();
+        Arc::new(Self {
+            place,
+            epoch,
+            shard_use,
+            committed,
+            diverged,
+            only_copy,
+            wanted,
+            course,
+            is_left_behind,
+        })
+    }
+
+    pub fn course(&self) -> MutexGuard<'_, Course> {
+        self.course.lock()
+    }
+
+    pub async fn left_behind(&self) {
+        drop(self.is_left_behind.subscribe().wait_for(|is_left| *is_left).await);
+    }
+
+    /// Whether a release can go ahead without its holder.
+    fn may_stay(&self) -> bool {
+        let course = self.course();
+        course.is_closing || course.checksum.is_some() && !self.is_only_copy()
+    }
+
     pub async fn wanted_back(&self) {
         drop(self.wanted.subscribe().wait_for(|wanted| *wanted).await);
     }
@@ -101,14 +152,19 @@ impl Grant {
         self.only_copy.load(Ordering::SeqCst)
     }
 
-    pub fn is_void(&self) -> bool {
-        self.diverged.load(Ordering::SeqCst) || self.shard_use.ended.load(Ordering::SeqCst)
+    pub fn is_void(&self, course: &Course) -> bool {
+        let has_ended = match &course.party {
+            Some((party, _)) => party.is_lost(),
+            None => self.shard_use.ended.load(Ordering::SeqCst),
+        };
+        has_ended || self.diverged.load(Ordering::SeqCst)
     }
 }
 
 #[derive(Default)]
 pub struct GrantTable {
     pub shards: BTreeMap<ShardId, Shard>,
+    pub away: Away,
     uses: BTreeMap<ShardId, Arc<ShardUse>>,
     granted: BTreeMap<ShardId, BTreeMap<ObjectKey, Arc<Grant>>>,
     /// Objects that go to a replacement before any other holder.
@@ -126,6 +182,57 @@ impl GrantTable {
 
     pub fn has_holders(&self, shard: ShardId) -> bool {
         self.granted.contains_key(&shard)
+    }
+
+    /// Asks back those of a shard's holders that can't straggle, and says whether there are any.
+    pub fn ask_back_all_but_stragglers(&self, shard: ShardId) -> bool {
+        let holders = self.granted.get(&shard).into_iter().flat_map(BTreeMap::values);
+        holders.filter(|grant| !grant.may_stay()).inspect(|grant| grant.ask_back()).count() > 0
+    }
+
+    /// Makes a party of the shard's holders that may straggle, if it has any.
+    pub(super) fn leave_behind(
+        &mut self,
+        node: &StorageNode,
+        id: crate::format::PartyId,
+    ) -> Option<ListedParty> {
+        let holders = self.granted.get(&id.shard).into_iter().flat_map(BTreeMap::values);
+        let stays = |course: MutexGuard<Course>| course.checksum.is_some() && !course.is_closing;
+        let grants = Vec::from_iter(holders.filter(|grant| stays(grant.course())).cloned());
+        let party = (!grants.is_empty()).then(|| Party::start(node, id, &grants))?;
+        metrics::counter!("leasehold_stragglers_total").increment(grants.len() as u64);
+        let divert = |grant: &Arc<Grant>| {
+            self.end_grant(grant);
+            let mut course = grant.course();
+            course.party = Some((party.clone(), 0));
+            course.ties.iter().for_each(|ties| ties.enter(&party));
+            grant.is_left_behind.send_replace(true);
+            (grant.place.1, course.checksum.expect("it may straggle"))
+        };
+        Some(ListedParty {
+            id,
+            node: node.incarnation,
+            taken: 0,
+            members: grants.iter().map(divert).collect(),
+        })
+    }
+
+    pub fn reserved(&self) -> impl Iterator<Item = &Place> {
+        self.reserved.iter()
+    }
+
+    pub fn use_of(&mut self, shard: ShardId) -> &Arc<ShardUse> {
+        self.uses.entry(shard).or_default()
+    }
+
+    /// Keeps an object that has no holder here from getting one until a batch has been applied.
+    pub fn close_after(&mut self, place @ (shard, key): Place, batch: Option<Slot>) {
+        if let Some(batch) = batch.filter(|batch| *batch >= self.applied_through) {
+            let grant = Grant::new(place, self.shards[&shard].epoch, Arc::default());
+            grant.course().is_closing = true;
+            self.granted.entry(shard).or_default().insert(key, grant.clone());
+            self.closing.entry(batch).or_default().push(grant);
+        }
     }
 
     /// Every object that has a holder.
@@ -153,6 +260,9 @@ impl GrantTable {
 
     /// Closes the gates of the shard's objects for good.
     pub fn end_shard_use(&mut self, shard: ShardId) {
+        if !flaw("takes-after-release") {
+            self.away.forget(shard);
+        }
         if let Some(shard_use) = self.uses.remove(&shard) {
             shard_use.ended.store(true, Ordering::SeqCst);
             self.ask_back(shard);
@@ -161,9 +271,12 @@ impl GrantTable {
 
     /// `None` means wait.
     fn grant(&mut self, place @ (shard, key): Place, insist: bool) -> Option<Result<Arc<Grant>, OpenError>> {
-        let Some(&Shard { epoch, ref phase }) = self.shards.get(&shard) else {
+        let Some(&Shard { epoch, ref phase, .. }) = self.shards.get(&shard) else {
             return Some(Err(OpenError::NotHere));
         };
+        if let Some(node) = self.away.node_of(&place) {
+            return (!insist).then_some(Err(OpenError::At(node)));
+        }
         match phase {
             Phase::Released(_) | Phase::Discarded => return Some(Err(OpenError::NotHere)),
             Phase::Unreadable(fault) => return Some(Err(Fault::clone(fault).opening(key))),
@@ -180,8 +293,7 @@ impl GrantTable {
         }
         let shard_use = self.uses.entry(shard).or_default().clone();
         shard_use.opens.fetch_add(1, Ordering::Relaxed);
-        let (committed, diverged, only_copy, wanted) = Default::default();
-        let grant = Arc::new(Grant { place, epoch, shard_use, committed, diverged, only_copy, wanted });
+        let grant = Grant::new(place, epoch, shard_use);
         holders.insert(key, grant.clone());
         Some(Ok(grant))
     }
@@ -199,6 +311,7 @@ impl GrantTable {
 pub struct Grants {
     grants: Mutex<GrantTable>,
     changed: Notify,
+    pub away_listed: Notify,
     pub large: LargeRestores,
 }
 
@@ -211,6 +324,11 @@ impl Grants {
         let result = update(&mut self.grants.lock());
         self.changed.notify_waiters();
         result
+    }
+
+    /// For a change that nobody waits for.
+    pub fn quietly<T>(&self, change: impl FnOnce(&mut GrantTable) -> T) -> T {
+        change(&mut self.grants.lock())
     }
 
     /// Tries `attempt` again after every update until it has an answer.
@@ -280,11 +398,20 @@ impl Drop for Reservation<'_> {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.node.grants.update(|grants| match self.grant.last_commit() {
-            Some(slot) if slot >= grants.applied_through => {
-                grants.closing.entry(slot).or_default().push(self.grant.clone());
+        let Self { node, grant } = &*self;
+        node.grants.update(|grants| {
+            let mut course = grant.course();
+            course.is_closing = true;
+            match (course.ties.take(), &course.party, grant.last_commit()) {
+                (ties, Some((party, _)), _) => {
+                    let through = party.push(node, Deed::Back { key: grant.place.1 });
+                    ties.iter().for_each(|ties| ties.leave(party, through));
+                }
+                (_, None, Some(slot)) if slot >= grants.applied_through => {
+                    grants.closing.entry(slot).or_default().push(grant.clone());
+                }
+                _ => grants.end_grant(grant),
             }
-            _ => grants.end_grant(&self.grant),
         });
     }
 }

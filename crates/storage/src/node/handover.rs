@@ -20,11 +20,14 @@ use leasehold_model::{Epoch, ShardId, flaw};
 
 use super::{
     StorageNode,
-    grants::{Phase, Shard},
+    grants::{GrantTable, Phase, Shard},
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
-    format::{Assigned, Descent, Epochs, FileId, Framed, Layer, Loss, Manifest, Record},
+    format::{
+        Assigned, Bequest, Descent, Epochs, FileId, Framed, Layer, ListedParty, Loss, Manifest, PartyId,
+        Record,
+    },
     recovery::inherit_or_mend,
     times::{ADOPTION_RETRY_IN_OUTAGE, FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY, SLOW_ADOPTION},
 };
@@ -36,7 +39,9 @@ impl StorageNode {
         self.grants.update(|grants| {
             for Assignment { shard, epoch, source } in assignments {
                 if grants.shards.get(&shard).is_none_or(|held| held.epoch < epoch) {
-                    let old = grants.shards.insert(shard, Shard { epoch, phase: Phase::Adopting });
+                    let old = grants
+                        .shards
+                        .insert(shard, Shard { epoch, phase: Phase::Adopting, bequeathed: None });
                     replaced.extend(old.map(|old| (shard, old.epoch)));
                     grants.end_shard_use(shard);
                     by_source.entry(source).or_default().insert(shard, epoch);
@@ -98,7 +103,7 @@ impl StorageNode {
             let backed_up =
                 causes.iter().filter_map(|(shard, (_, it))| Some((*shard, it.clone()?))).collect();
             let inheriting = inherit_or_mend(&self.files, source.as_ref(), &shards, &forgiven, &backed_up);
-            let (parts, faults) = tokio::select! {
+            let (parts, faults, mut parties) = tokio::select! {
                 biased;
                 inherited = self.testing_the_log(inheriting) => inherited,
                 Some(divided) = self.divide_if_slow(source.as_ref(), &shards) => return divided,
@@ -131,7 +136,9 @@ impl StorageNode {
                     self.spawn(self.clone().await_lost_segments(part.epochs.clone(), bucket));
                 }
                 part.losses.extend(bars);
-                self.take_in(part).await;
+                let parties =
+                    parties.extract_if(.., |party| part.epochs.contains_key(&party.id.shard)).collect();
+                self.take_in(part, parties).await;
             }
             shards = pending;
             self.env.sleep(if is_outage { pause.min(ADOPTION_RETRY_IN_OUTAGE) } else { pause }).await;
@@ -153,7 +160,7 @@ impl StorageNode {
         (by_buckets.len() > 1).then(|| by_buckets.into_values().collect())
     }
 
-    async fn take_in(self: &Arc<Self>, estate: Manifest) {
+    async fn take_in(self: &Arc<Self>, estate: Manifest, mut parties: Vec<ListedParty>) {
         estate.layers.iter().for_each(|layer| self.pins.lock().watch(&layer.pack.id));
         // Queued under the lock, so that it can't follow the shard's release or discard.
         let queued = self.grants.update(|grants| {
@@ -161,9 +168,14 @@ impl StorageNode {
             shards
                 .retain(|shard, epoch| grants.phase(*shard, *epoch).is_some_and(|phase| phase.is_pending()));
             let record = Record::Adopt(estate.narrowed(shards.clone()));
-            (!shards.is_empty()).then(|| (self.outbox.push(record, 0), shards))
+            let slot = (!shards.is_empty()).then(|| self.outbox.push(record, 0))?;
+            // Their commits need not wait for the adoption to be saved, since they follow it in the log.
+            parties.retain(|party| shards.contains_key(&party.id.shard) && !flaw("heir-ignores-list"));
+            parties.into_iter().for_each(|party| grants.away.insert(party, slot, self.env.now()));
+            Some((slot, shards))
         });
         let Some((slot, shards)) = queued else { return };
+        self.grants.away_listed.notify_one();
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
         leasehold_timing::steps::adopted(shards.keys().copied());
         self.grants.update(|grants| {
@@ -179,7 +191,7 @@ impl StorageNode {
         join_all(estate.layers.into_iter().map(|layer| self.take_alarms_of(layer.pack))).await;
     }
 
-    pub(super) async fn release(&self, shards: &[ShardId]) -> Estate {
+    pub(super) async fn release(&self, shards: &[ShardId], at_once: bool) -> Estate {
         let leaving: Epochs = self.grants.update(|grants| {
             let leave = |shard: &ShardId| {
                 let epoch = grants.shards.get(shard)?.epoch;
@@ -187,26 +199,36 @@ impl StorageNode {
                 if !matches!(phase, Phase::Released(_)) {
                     *phase = Phase::Leaving;
                 }
-                grants.ask_back(*shard);
+                if !at_once {
+                    grants.ask_back(*shard);
+                }
                 Some((*shard, epoch))
             };
             shards.iter().filter_map(leave).collect()
         });
         let mut waiting = Vec::from_iter(leaving.clone());
         let slot = self.grants.wait_for(|grants| {
-            waiting.retain(|(shard, epoch)| {
-                grants.phase(*shard, *epoch).is_some() && grants.has_holders(*shard)
-            });
-            (waiting.is_empty() || flaw("commit-after-release") || flaw("output-after-release")).then(|| {
-                for (shard, epoch) in &leaving {
-                    if grants.phase(*shard, *epoch).is_some() {
-                        grants.end_shard_use(*shard);
+            let mut is_awaited = |&(shard, epoch): &(ShardId, Epoch)| {
+                grants.phase(shard, epoch).is_some()
+                    && if at_once {
+                        grants.ask_back_all_but_stragglers(shard)
+                    } else {
+                        grants.has_holders(shard)
                     }
-                }
-                self.outbox.push(Record::Release(leaving.clone()), 0)
+            };
+            waiting.retain(&mut is_awaited);
+            if waiting.is_empty() {
+                // A straggler may have become an only copy meanwhile.
+                waiting.extend(leaving.clone().into_iter().filter(is_awaited));
+            }
+            (waiting.is_empty() || flaw("commit-after-release") || flaw("output-after-release")).then(|| {
+                let parties =
+                    leaving.iter().flat_map(|(shard, epoch)| self.end_epoch(grants, *shard, *epoch, at_once));
+                let parties = Vec::from_iter(parties);
+                (self.outbox.push(Record::Release(leaving.clone()), 0), parties)
             })
         });
-        let slot = slot.await;
+        let (slot, parties) = slot.await;
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
         self.fold_now.notify_one();
         self.backlog_until(|backlog| backlog.folded_through > slot).await;
@@ -216,7 +238,8 @@ impl StorageNode {
             holdings.manifest.narrowed(holdings.held(leaving.clone()))
         };
         let id = self.pins.lock().new_file();
-        self.files.write_manifest(&self.bucket, &id, manifest.to_frame()).await;
+        let frame = Bequest { manifest: manifest.clone(), parties }.to_frame();
+        self.files.write_manifest(&self.bucket, &id, frame).await;
         let packs = manifest.layers.iter().map(|layer| layer.pack.id.clone());
         let pins: Arc<[_]> = packs.chain([id.clone()]).collect();
         self.grants.update(|grants| {
@@ -239,10 +262,32 @@ impl StorageNode {
         Estate::new(&id, &manifest)
     }
 
+    /// Takes no more commits for the shard, and gives the stragglers that it has at that moment.
+    fn end_epoch(
+        &self,
+        grants: &mut GrantTable,
+        shard: ShardId,
+        epoch: Epoch,
+        at_once: bool,
+    ) -> Vec<ListedParty> {
+        if grants.phase(shard, epoch).is_none() {
+            return Vec::new();
+        }
+        let parties = grants.shards[&shard].bequeathed.clone().unwrap_or_else(|| {
+            let earlier = Vec::from_iter(grants.away.list(shard).filter(|_| !flaw("second-move-forgets")));
+            let own = at_once.then(|| grants.leave_behind(self, PartyId { shard, since: epoch })).flatten();
+            earlier.into_iter().chain(own).collect()
+        });
+        grants.shards.entry(shard).and_modify(|held| held.bequeathed = Some(parties.clone()));
+        grants.end_shard_use(shard);
+        parties
+    }
+
     pub(super) fn discard(&self, shards: &[(ShardId, Epoch)]) {
         let gone = self.grants.update(|grants| {
             let remove = |&(shard, epoch): &(ShardId, Epoch)| {
                 *grants.phase(shard, epoch)? = Phase::Discarded;
+                grants.shards.get_mut(&shard)?.bequeathed = None;
                 grants.end_shard_use(shard);
                 Some((shard, epoch))
             };

@@ -9,16 +9,28 @@
 //! A log is saved, and inherited, only as a prefix. So nothing that the hearer commits can count without what it
 //! heard of. Its memory is the other way out, and all objects of a process can share that. So from then on every output of
 //! the hearer's process waits for what it heard of.
+//!
+//! A straggler commits to another log. So nothing goes ahead from it, and its process hears of nothing.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::SeqCst},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use leasehold_model::{Slot, flaw};
+use parking_lot::{Mutex, MutexGuard};
 
-use super::{Gate, StorageNode, outbox::BATCH_BYTES};
-use crate::Deposed;
+use super::{
+    Gate, StorageNode,
+    gate::Awaited,
+    grants::Course,
+    outbox::BATCH_BYTES,
+    stragglers::party::{Ask, Party},
+};
+use crate::{Deposed, format::PartyId};
 
 /// One more than the latest of some batches, or zero.
 #[derive(Clone, Default)]
@@ -34,11 +46,50 @@ impl Latest {
     }
 }
 
+struct Tie {
+    party: Arc<Party>,
+    /// How many of its members the process can run.
+    members: usize,
+    /// How many of its deeds the process's output may follow.
+    through: u64,
+}
+
+/// The parties that a process's output may depend on.
+#[derive(Default)]
+pub struct Ties(Mutex<BTreeMap<PartyId, Tie>>);
+
+impl Ties {
+    fn change(&self, party: &Arc<Party>, change: impl FnOnce(&mut Tie)) {
+        change(self.0.lock().entry(party.id).or_insert_with(|| Tie {
+            party: party.clone(),
+            members: 0,
+            through: 0,
+        }));
+    }
+
+    pub fn enter(&self, party: &Arc<Party>) {
+        self.change(party, |tie| tie.members += 1);
+    }
+
+    /// One that was lost while it could run may have shown the process a state that is no longer its object's.
+    pub fn leave(&self, party: &Arc<Party>, through: u64) {
+        let through = if party.is_lost() { u64::MAX } else { through };
+        self.change(party, |tie| (tie.members, tie.through) = (tie.members - 1, tie.through.max(through)));
+    }
+
+    fn binding(&self) -> MutexGuard<'_, BTreeMap<PartyId, Tie>> {
+        let mut ties = self.0.lock();
+        ties.retain(|_, tie| tie.members > 0 || tie.party.saved() < tie.through);
+        ties
+    }
+}
+
 #[derive(Clone)]
 pub struct JointGate {
     node: Arc<StorageNode>,
     committed: Latest,
     heard: Latest,
+    ties: Arc<Ties>,
 }
 
 /// The commits that some output follows, which have their place in the log but are not yet saved.
@@ -57,21 +108,73 @@ impl Unsaved {
 impl Gate {
     /// A gate on the same node that so far waits for no commit.
     pub fn joint(&self) -> JointGate {
-        JointGate { node: self.node.clone(), committed: Latest::default(), heard: Latest::default() }
+        let (committed, heard, ties) = Default::default();
+        JointGate { node: self.node.clone(), committed, heard, ties }
     }
 }
 
 impl JointGate {
     /// Makes later output that is no one object's wait for the commits that this object has made so far.
     pub fn include(&self, object: &Gate) {
-        if let Some(batch) = object.grant.as_ref().and_then(|grant| grant.last_commit()) {
+        let Some(grant) = &object.grant else { return };
+        if let Some(batch) = grant.last_commit() {
             self.committed.include(batch);
+        }
+        if let Some((party, through)) = &grant.course().party {
+            self.ties.change(party, |tie| tie.through = tie.through.max(*through));
+        }
+    }
+
+    /// Says that the process can run this object from now on, so that its output also asks the object's owner if that is,
+    /// or comes to be, another. It leaves any other process.
+    pub fn enter(&self, object: &Gate) {
+        let Some(mut course) = object.grant.as_ref().map(|grant| grant.course()) else { return };
+        if course.is_closing || self.is_entered(&course) {
+            return;
+        }
+        let earlier = course.ties.replace(self.ties.clone());
+        if let Some((party, through)) = &course.party {
+            earlier.iter().for_each(|ties| ties.leave(party, *through));
+            self.ties.enter(party);
+            party.follow(self.heard.get().filter(|_| !flaw("straggler-joins-hearsay")));
+        }
+    }
+
+    /// Says that the object's instance has ended, and that its own gate has passed since.
+    pub fn leave(&self, object: &Gate) {
+        let Some(mut course) = object.grant.as_ref().map(|grant| grant.course()) else { return };
+        if self.is_entered(&course) {
+            course.ties = None;
+            course.party.iter().for_each(|(party, through)| self.ties.leave(party, *through));
+        }
+    }
+
+    fn is_entered(&self, course: &Course) -> bool {
+        course.ties.as_ref().is_some_and(|ties| Arc::ptr_eq(ties, &self.ties))
+    }
+
+    /// Whether its output must ask any straggler's owner.
+    pub fn has_stragglers(&self) -> bool {
+        !self.ties.binding().is_empty()
+    }
+
+    /// Completes once output that is no one object's can never pass again, since a straggler of the process was dropped.
+    pub fn broken(&self) -> impl Future<Output = ()> + Send + use<> {
+        let (node, ties) = (self.node.clone(), self.ties.clone());
+        async move {
+            loop {
+                let lost = node.stragglers.lost.notified();
+                if ties.binding().values().any(|tie| tie.party.is_lost()) {
+                    return;
+                }
+                lost.await;
+            }
         }
     }
 
     /// Waits until output that was made before this *call* may leave the node. `object` is whose it is, if that is known.
     pub fn pass(&self, object: Option<&Gate>) -> impl Future<Output = Result<(), Deposed>> + Send + use<> {
-        self.node.clone().pass(self.last_commit(object).map(|own| own.max(self.heard.get())))
+        self.node.clone().pass_with(self.ask(object, self.heard.get()))
     }
 
     /// Like [`Self::pass`], but it may give what it has not waited for. The output must then wait for that, unless it goes
@@ -81,19 +184,26 @@ impl JointGate {
         object: Option<&Gate>,
     ) -> impl Future<Output = Result<Option<Unsaved>, Deposed>> + Send + use<> {
         let heard = self.heard.get().filter(|_| !flaw("hearsay-goes-free"));
-        let (node, commit) = (self.node.clone(), self.last_commit(object).map(|own| own.max(heard)));
+        let (node, awaited) = (self.node.clone(), self.ask(object, heard));
         async move {
-            match commit? {
-                Some(batch) if node.is_about_to_save(batch) => Ok(Some(Unsaved { node, batch })),
-                _ => node.pass(commit).await.map(|()| None),
+            let mut awaited = awaited?;
+            awaited.heirs.take_if(|_| flaw("one-put-shortcut"));
+            match awaited {
+                Awaited { commit: Some(batch), heirs: None } if node.is_about_to_save(batch) => {
+                    Ok(Some(Unsaved { node, batch }))
+                }
+                _ => node.pass_with(Ok(awaited)).await.map(|()| None),
             }
         }
     }
 
-    /// Makes all later output wait for these commits. It can't if they are in another log.
+    /// Makes all later output wait for these commits. It can't if they are in another log, or if the process commits to one.
     #[must_use]
     pub fn hear(&self, unsaved: &Unsaved) -> bool {
-        let is_same_log = Arc::ptr_eq(&self.node, &unsaved.node);
+        // Held to the end, so that a release that makes a straggler here comes later in the log.
+        let ties = self.ties.binding();
+        let is_same_log =
+            Arc::ptr_eq(&self.node, &unsaved.node) && (ties.is_empty() || flaw("straggler-hears"));
         if is_same_log && !flaw("hearer-goes-free") {
             self.heard.include(unsaved.batch);
         }
@@ -104,12 +214,18 @@ impl JointGate {
         !self.node.standing.borrow().saved(self.heard.get())
     }
 
-    fn last_commit(&self, object: Option<&Gate>) -> Result<Option<Slot>, Deposed> {
-        match object {
-            None => Ok(self.committed.get()),
-            Some(object) if Arc::ptr_eq(&self.node, &object.node) => object.last_commit(),
-            Some(_) => Err(Deposed),
-        }
+    fn ask(&self, object: Option<&Gate>, heard: Option<Slot>) -> Result<Awaited, Deposed> {
+        let Awaited { commit, heirs } = match object {
+            None => {
+                let ties = self.ties.binding();
+                let is_tied = !ties.is_empty() && !flaw("process-asks-no-heir");
+                let heirs = is_tied.then(|| Ask::of(&self.node, ties.values().map(|tie| &tie.party)));
+                Awaited { commit: self.committed.get(), heirs }
+            }
+            Some(object) if Arc::ptr_eq(&self.node, &object.node) => object.ask()?,
+            Some(_) => return Err(Deposed),
+        };
+        Ok(Awaited { commit: commit.max(heard), heirs })
     }
 }
 

@@ -9,6 +9,8 @@
 //! | `apply` | The saved records update the holdings and the alarm index |
 //! | `fold` | Every few seconds they become a pack, and the log is trimmed |
 //! | `compact` | Packs are merged |
+//!
+//! The commit of an object whose shard has left goes through `stragglers` to the new owner's `outbox`.
 
 mod alarms;
 mod apply;
@@ -29,6 +31,7 @@ pub(crate) mod scribes;
 mod ship;
 mod sizes;
 mod storage;
+pub(crate) mod stragglers;
 
 use std::{
     collections::BTreeSet,
@@ -51,6 +54,7 @@ pub use losses::Barred;
 pub use object::OpenObject;
 pub use sizes::{Size, Sizes};
 pub use storage::{Health, ObjectInfo, Options, Storage};
+pub use stragglers::{Heir, Owners};
 
 use crate::{
     Deposed, Descent,
@@ -87,7 +91,8 @@ struct Backlog {
 }
 
 /// No two of these locks are held at once, except that `grants` may be held to take another, `pins` to take `descent`, and
-/// `holdings` to take `freeze_wanted`, the forgotten namespaces or the alarms, in that order.
+/// `holdings` to take `freeze_wanted`, the forgotten namespaces or the alarms, in that order. A grant's course may
+/// be held to take its process's ties, and either to take a party's queue.
 struct StorageNode {
     env: Env,
     incarnation: Incarnation,
@@ -112,6 +117,7 @@ struct StorageNode {
     /// A fold that waits for the end of a segment.
     freeze_wanted: Mutex<Option<oneshot::Sender<(Frozen, Backlog)>>>,
     grants: grants::Grants,
+    stragglers: stragglers::Stragglers,
     alarms: alarms::Alarms,
     pins: Mutex<pins::Pins>,
     compaction: compact::Compaction,

@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::SeqCst},
 };
 
 use futures::future::OptionFuture;
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use self::arrival::Arriving;
 pub use self::arrival::LargeRestores;
-use super::{Gate, StorageNode, grants::Hold};
+use super::{Backlog, Gate, StorageNode, grants::Hold, stragglers::message::Deed};
 use crate::{
     Change, CommitError, Deposed, Fault, OpenError, Sighting,
     format::{Checksum, Commit, Fingerprint, Head, Patch, Place, Record, Step},
@@ -251,7 +251,7 @@ impl OpenObject {
     fn log(&self, change: Change, unfinished: bool) -> Result<(), CommitError> {
         let Hold { node, grant } = &*self.hold;
         let mut state = self.state.lock();
-        if node.is_deposed() || grant.is_void() && !flaw("commit-after-release") {
+        if node.is_deposed() || grant.is_void(&grant.course()) && !flaw("commit-after-release") {
             return Err(CommitError::Deposed);
         }
         if change.is_empty() && (unfinished || !state.staged) {
@@ -262,9 +262,41 @@ impl OpenObject {
         let patch = state.advance(change).map_err(CommitError::Diverged).inspect_err(|_| grant.diverge())?;
         (state.staged, state.bulk) = (unfinished, bytes > BULK_BYTES);
         let step = Step { continues, unfinished, before, after: state.head.clone() };
-        let commit = Commit { place: grant.place, epoch: grant.epoch, step, patch };
-        grant.committed(node.outbox.push(Record::Commit(commit), bytes));
+        let mut course = grant.course();
+        course.checksum = course.checksum.and(Some(step.after.checksum));
+        match &mut course.party {
+            Some((party, through)) => {
+                *through = party.push(node, Deed::Commit { key: self.key(), step, patch, bytes })
+            }
+            None => {
+                let commit = Commit { place: grant.place, epoch: grant.epoch, step, patch };
+                grant.committed(node.outbox.push(Record::Commit(commit), bytes));
+            }
+        }
         Ok(())
+    }
+
+    /// Lets its shard be [released at once](crate::Storage::release_at_once). The object is then not wanted back, and goes on
+    /// as a straggler. An [only copy](Self::is_only_copy) is still waited for.
+    pub fn allow_straggling(&self) {
+        let state = self.state.lock();
+        self.hold.grant.course().checksum = Some(state.head.checksum);
+    }
+
+    /// Whether its shard has left, so that its commits and its gate are the new owner's.
+    pub fn is_straggler(&self) -> bool {
+        self.hold.grant.course().party.is_some()
+    }
+
+    /// Completes when it has become a straggler.
+    pub fn left_behind(&self) -> impl Future<Output = ()> + Send + use<> {
+        let grant = self.hold.grant.clone();
+        async move { grant.left_behind().await }
+    }
+
+    /// Whether it is a straggler that can commit and answer no more. It is then [wanted back](Self::wanted_back).
+    pub fn is_dropped(&self) -> bool {
+        self.hold.grant.course().party.as_ref().is_some_and(|(party, _)| party.is_lost())
     }
 
     /// Waits until the node has memory for another change. [`commit`](Self::commit) never refuses
@@ -341,8 +373,13 @@ impl StorageNode {
     /// Bulk writers get half of each limit, so that small writes never queue behind them for room.
     pub(super) fn has_room(&self, bulk: bool) -> bool {
         let backlog = *self.backlog.borrow();
+        self.log_has_room(&backlog, self.stragglers.unsaved_bytes.load(SeqCst), bulk)
+    }
+
+    /// An heir leaves out what it has `diverted` itself, or two nodes that swap shards would wait for each other.
+    pub(super) fn log_has_room(&self, backlog: &Backlog, diverted: u64, bulk: bool) -> bool {
         let (total, share) = (self.outbox.total_bytes(), if bulk { 2 } else { 1 });
-        total - backlog.applied_bytes <= self.options.unsaved_bytes / share
+        total - backlog.applied_bytes + diverted <= self.options.unsaved_bytes / share
             && total - backlog.folded_bytes <= 6 * self.options.fold_bytes / share
     }
 }

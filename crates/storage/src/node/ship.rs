@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// A larger batch is encoded away from other tasks.
-const INLINE_BYTES: u64 = 128 << 10;
+pub const INLINE_BYTES: u64 = 128 << 10;
 /// A larger one goes to no scribe, where it would delay other nodes' batches.
 const SHARED_BYTES: usize = 256 << 10;
 

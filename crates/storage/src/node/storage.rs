@@ -156,6 +156,7 @@ impl Storage {
             holdings: Default::default(),
             freeze_wanted: Default::default(),
             grants: Default::default(),
+            stragglers: Default::default(),
             alarms: Default::default(),
             compaction: Default::default(),
             fold_now: Default::default(),
@@ -172,6 +173,8 @@ impl Storage {
         node.spawn(scribe::serve(node.clone()));
         node.spawn(apply::apply(node.clone(), to_apply));
         node.spawn(super::open_mark::keep(node.clone()));
+        node.spawn(super::stragglers::carry::carry(node.clone()));
+        node.spawn(node.clone().watch_away());
         node.spawn(fold::fold(node.clone()));
         node.spawn(compact::compact(node.clone(), compact::SMALL_MERGE_BYTES));
         node.spawn(compact::compact(node.clone(), u64::MAX));
@@ -300,7 +303,12 @@ impl Storage {
     /// Asks the shards' objects back, waits until they are dropped, and saves the release. It may
     /// be repeated. A shard that the estate doesn't name was never adopted, and keeps its source.
     pub async fn release(&self, shards: &[ShardId]) -> Result<Estate, Deposed> {
-        self.node.unless_deposed(self.node.release(shards)).await
+        self.node.unless_deposed(self.node.release(shards, false)).await
+    }
+
+    /// The same, but objects that [may straggle](OpenObject::allow_straggling) are not waited for. It needs format 5.
+    pub async fn release_at_once(&self, shards: &[ShardId]) -> Result<Estate, Deposed> {
+        self.node.unless_deposed(self.node.release(shards, true)).await
     }
 
     /// Lets go of shards, once the coordinator has saved that they have left these epochs.

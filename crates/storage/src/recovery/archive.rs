@@ -268,7 +268,7 @@ impl Archive {
         let (files, none) = (&self.files, ShardSet::default());
         match origin {
             Origin::Estate(id, shards) => {
-                let (manifest, faults) = inherit(files, Some(&id), &shards, &none).await;
+                let (manifest, faults, _) = inherit(files, Some(&id), &shards, &none).await;
                 let mut holdings = Holdings::new(manifest);
                 let vacant = self.roots.shards.iter().filter(|(owner, _)| owner.is_none());
                 if vacant.filter(|(_, it)| shards.get(&it.shard) == Some(&it.epoch)).count() == shards.len() {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Fault,
-    format::{Epochs, FileId, Loss, Manifest, ShardSet},
+    format::{Bequest, Epochs, FileId, ListedParty, Loss, Manifest, ShardSet},
     packs::Files,
 };
 
@@ -51,24 +51,28 @@ pub struct Assignment {
 pub type Faults = BTreeMap<ShardId, Arc<Fault>>;
 
 /// The state of `shards`, with its indexes loaded, and apart those whose state can't be read.
-/// For the `forgiven` shards, what is damaged is left out instead.
+/// For the `forgiven` shards, what is damaged is left out instead. Last come the estate's stragglers.
 pub async fn inherit(
     files: &Files,
     source: Option<&EstateId>,
     shards: &Epochs,
     forgiven: &ShardSet,
-) -> (Manifest, Faults) {
+) -> (Manifest, Faults, Vec<ListedParty>) {
     let Some(source) = source else {
-        return (Manifest { epochs: shards.clone(), ..Manifest::default() }, Faults::new());
+        return (Manifest { epochs: shards.clone(), ..Manifest::default() }, Faults::new(), Vec::new());
     };
-    let (estate, otherwise) = match files.read_manifest::<Manifest>(&source.0).await {
+    let (Bequest { manifest: estate, mut parties }, otherwise) = match files.read_manifest(&source.0).await {
         Ok(estate) => (estate, Fault::damaged(&source.to_string(), "it does not name the shard")),
-        Err(fault) => (Manifest::default(), fault),
+        Err(fault) => (Bequest::default(), fault),
     };
     let unnamed = shards.keys().copied().filter(|shard| !estate.epochs.contains_key(shard)).collect();
     let mut faults = Faults::new();
     blame(&mut faults, &unnamed, otherwise, forgiven);
-    load_indexes(files, estate.narrowed(shards.clone()), faults, forgiven).await
+    let (manifest, faults) = load_indexes(files, estate.narrowed(shards.clone()), faults, forgiven).await;
+    // A straggler's next step follows the estate's very state.
+    let lost = manifest.lost_shards();
+    parties.retain(|party| !forgiven.contains(party.id.shard) && !lost.contains_key(&party.id.shard));
+    (manifest, faults, parties)
 }
 
 pub async fn load_indexes(

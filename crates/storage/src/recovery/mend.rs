@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Fault,
-    format::{EarlierSources, Epochs, FileId, LogEnd, Manifest, ShardSet},
+    format::{EarlierSources, Epochs, FileId, ListedParty, LogEnd, Manifest, ShardSet},
     holdings::Holdings,
     packs::Files,
 };
@@ -32,7 +32,7 @@ pub async fn inherit_or_mend(
     shards: &Epochs,
     forgiven: &ShardSet,
     backed_up: &BackedUpShards,
-) -> (Vec<Manifest>, Faults) {
+) -> (Vec<Manifest>, Faults, Vec<ListedParty>) {
     let (mut parts, mut faults, mut rest) = (Vec::new(), Faults::new(), shards.clone());
     if let Some(EstateId(id)) = source.filter(|_| shards.keys().any(|shard| forgiven.contains(*shard))) {
         let mut wanted = shards.clone();
@@ -47,20 +47,20 @@ pub async fn inherit_or_mend(
         }
         rest.retain(|shard, _| !faults.contains_key(shard));
     }
-    let (inherited, failed) = inherit_from_source(files, source, &rest, forgiven, backed_up).await;
+    let (estate, failed, parties) = inherit(files, source, &rest, forgiven).await;
+    let (inherited, failed) = mend_lost(files, source, (estate, failed), forgiven, backed_up).await;
     parts.extend(inherited);
     faults.extend(failed);
-    (parts, faults)
+    (parts, faults, parties)
 }
 
-async fn inherit_from_source(
+async fn mend_lost(
     files: &Files,
     source: Option<&EstateId>,
-    shards: &Epochs,
+    (estate, mut faults): (Manifest, Faults),
     forgiven: &ShardSet,
     backed_up: &BackedUpShards,
 ) -> (Vec<Manifest>, Faults) {
-    let (estate, mut faults) = inherit(files, source, shards, forgiven).await;
     let causes = estate.lost_shards();
     let Some(EstateId(id)) = source.filter(|_| !causes.is_empty()) else { return (vec![estate], faults) };
     let epochs_where = |keep: &dyn Fn(ShardId) -> bool| {
@@ -104,7 +104,7 @@ async fn inherit_from_source(
     as_settled.layers = as_settled.layers.iter().filter_map(|layer| layer.narrowed(is_kept)).collect();
     let mut parts = vec![as_settled, mended];
     for (source, shards) in by_source {
-        let (older, failed) = inherit_earlier(files, source.as_ref(), &shards, forgiven, backed_up).await;
+        let (older, failed, _) = inherit_earlier(files, source.as_ref(), &shards, forgiven, backed_up).await;
         parts.extend(older);
         faults.extend(failed);
     }
@@ -148,7 +148,7 @@ fn inherit_earlier<'a>(
     shards: &'a Epochs,
     forgiven: &'a ShardSet,
     backed_up: &'a BackedUpShards,
-) -> BoxFuture<'a, (Vec<Manifest>, Faults)> {
+) -> BoxFuture<'a, (Vec<Manifest>, Faults, Vec<ListedParty>)> {
     Box::pin(inherit_or_mend(files, source, shards, forgiven, backed_up))
 }
 

@@ -12,7 +12,7 @@ use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot, flaw};
 
 use super::{Estate, EstateId, Home};
 use crate::{
-    format::{EarlierSources, Epochs, FileId, Framed, LogEnd, Loss, Manifest, Passed, Reach},
+    format::{Bequest, EarlierSources, Epochs, FileId, Framed, LogEnd, Loss, Manifest, Passed, Reach},
     holdings::Holdings,
     packs::{Files, PackWriter},
     times::{BETWEEN_LOOKS, BETWEEN_READINGS},
@@ -61,6 +61,7 @@ pub async fn settle(
     let (reached, passed) = (holdings.reached, holdings.passed.take());
     let manifest = home.fold(bucket, holdings).await;
     let id = home.new_file();
+    let outlived = if flaw("list-outlives-seal") { sources.clone() } else { Sources::new() };
     let lost = manifest.lost_shards();
     if !lost.is_empty() || manifest.losses.iter().any(|loss| loss.log() == Some(incarnation)) {
         sources.retain(|shard, _| lost.contains_key(shard) && !manifest.has_packs_of(*shard));
@@ -75,8 +76,12 @@ pub async fn settle(
         }
         home.save_kept(bucket, &id, &log).await;
     }
-    home.files.write_manifest(bucket, &id, manifest.to_frame()).await;
-    Estate::new(&id, &manifest)
+    let (estate, mut parties) = (Estate::new(&id, &manifest), Vec::new());
+    for EstateId(source) in BTreeSet::from_iter(outlived.into_values().flatten()) {
+        parties.extend(home.files.read_manifest::<Bequest>(&source).await.unwrap_or_default().parties);
+    }
+    home.files.write_manifest(bucket, &id, Bequest { manifest, parties }.to_frame()).await;
+    estate
 }
 
 impl Home {

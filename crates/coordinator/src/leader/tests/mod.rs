@@ -241,6 +241,7 @@ impl World {
                 pauses: None,
                 defect: actor.defect,
                 bad_disk: actor.has_bad_disk,
+                has_stragglers: false,
                 load: loads.remove(&Some(*node)),
             };
             match self.leader.renew(self.now, renewal.clone()) {

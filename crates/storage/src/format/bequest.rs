@@ -1,0 +1,56 @@
+//! An estate with the list of its shards' stragglers. Only a release writes one, and only in format 5.
+//!
+//! The list is in no adoption, checkpoint or settlement. It is true of the state that it lies beside, and
+//! stops being so once an heir has opened one of its objects, which leaves no record.
+
+use bytes::Bytes;
+use leasehold_model::{Epoch, Incarnation, ObjectKey, ShardId};
+
+use super::{Checksum, Decoded, Framed, Manifest, frame, wire_struct};
+
+/// The stragglers that one release left of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PartyId {
+    pub shard: ShardId,
+    /// The epoch that the release ended.
+    pub since: Epoch,
+}
+
+wire_struct!(PartyId { shard, since });
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ListedParty {
+    pub id: PartyId,
+    /// Where its instances run.
+    pub node: Incarnation,
+    /// How many of its deeds the estate has.
+    pub taken: u64,
+    /// Each with the checksum that its next step follows.
+    pub members: Vec<(ObjectKey, Checksum)>,
+}
+
+wire_struct!(ListedParty { id, node, taken, members });
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Bequest {
+    pub manifest: Manifest,
+    pub parties: Vec<ListedParty>,
+}
+
+wire_struct!(Bequest { manifest, parties });
+
+/// With no parties it is stored as a plain manifest, which every release reads.
+impl Framed for Bequest {
+    const MAGIC: [u8; 3] = *b"LHB";
+
+    fn to_frame(&self) -> Bytes {
+        if self.parties.is_empty() { self.manifest.to_frame() } else { frame::encode(self) }
+    }
+
+    fn from_frame(frame: &[u8]) -> Decoded<Self> {
+        match frame.starts_with(&Self::MAGIC) {
+            true => frame::decode(frame),
+            false => Ok(Self { manifest: frame::decode(frame)?, parties: Vec::new() }),
+        }
+    }
+}
