@@ -75,7 +75,9 @@ async fn answer(
         let (call, _debt) = (call, debt);
         let first = line.receive_opening().await.map_err(Miss::Failed)?;
         leasehold_timing::enter(Phase::Held);
-        node.member.hosting(call.shard, epoch).await?;
+        if !node.objects.has_straggler(&call.key()) {
+            node.member.hosting(call.shard, epoch).await?;
+        }
         let started = start(&node, &call, &line, &first);
         awaited::presuming(&node, call.caller.as_ref(), pin!(started))
             .await
@@ -95,6 +97,7 @@ async fn answer(
             line.fail(failure);
         }
         Err(Miss::NotHere { epoch }) => trunk.refuse(line.id, epoch),
+        Err(Miss::At(earlier)) => trunk.refer(line.id, earlier),
         Err(Miss::NotSent) => trunk.refuse(line.id, epoch),
         Err(Miss::Failed(failure)) => line.fail(failure),
     }
@@ -151,6 +154,7 @@ async fn try_to_start(
     let mut visit = newcomer.opening(enter).await.map_err(|refusal| {
         Miss::Failed(match refusal {
             Refusal::NotHere => return Miss::NotHere { epoch: node.member.epoch(call.shard) },
+            Refusal::At(earlier) => return Miss::At(earlier),
             Refusal::Overloaded => Failure::OVERLOADED,
             Refusal::Gone => Failure::GONE,
             Refusal::Corrupt(_) => Failure::failed(refusal.to_string()),

@@ -19,7 +19,7 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{MaybeDone, OptionFuture},
 };
-use leasehold_model::Epoch;
+use leasehold_model::{Epoch, Incarnation};
 use leasehold_runtime::{Agent, Ahead, Awaiting, Gate, Origin};
 use leasehold_timing::Phase;
 use parking_lot::Mutex;
@@ -81,6 +81,8 @@ pub enum Verdict {
     Accepted,
     /// Nothing ran.
     NotHere(Epoch),
+    /// Nothing ran, since the object is a straggler on that node.
+    At(Incarnation),
 }
 
 /// Whole frames. They count toward their tenant's backlog until dropped.

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::{Buf, BufMut, BytesMut};
 use foldhash::HashMap;
-use leasehold_model::{Epoch, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId};
+use leasehold_model::{Epoch, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId};
 use leasehold_runtime::{Agent, Ticket};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -123,6 +123,8 @@ enum Record<Call> {
     Reserve(LineId, bool),
     /// Gathered messages for the sockets on some lines. Sent from format 5.
     Spread(Spread),
+    /// As `NotHere`, for an object that is a straggler on that node. Sent from format 5.
+    At(LineId, [u8; 8]),
 }
 
 pub struct Trunk {
@@ -188,6 +190,10 @@ impl Trunk {
             return spread.lines().for_each(|line| self.close(line, &Failure::BACKLOG));
         }
         self.write(&Record::Spread(spread), messages);
+    }
+
+    pub fn refer(&self, line: LineId, node: Incarnation) {
+        self.write(&Record::At(line, node.0), &[]);
     }
 
     pub fn give_credit(&self, tenant: TenantId, credit: u16) {
@@ -330,6 +336,7 @@ impl Trunk {
             }
             Record::Accepted(line) => decide(line, Verdict::Accepted),
             Record::NotHere(line, epoch) => decide(line, Verdict::NotHere(epoch)),
+            Record::At(line, node) => decide(line, Verdict::At(Incarnation(node))),
             Record::Credit(tenant, credit) => self.credits.set(TenantId(tenant), credit),
             Record::Due(line, ms) => {
                 let due = Instant::now() + Duration::from_millis(ms.into());

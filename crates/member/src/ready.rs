@@ -43,6 +43,16 @@ impl Member {
         *self.shared.wish.borrow() != Intent::Serve
     }
 
+    /// Whether it is giving its shards up for a fault, so that nothing should go on running here.
+    pub fn is_unfit(&self) -> bool {
+        let is_sidelined = |View { map, local, .. }: &View| {
+            local.as_ref().is_some_and(|(me, _)| map.standing(*me) == Some(Standing::Sidelined))
+        };
+        self.shared.is_hurried.load(Ordering::Relaxed)
+            || self.has_bad_disk()
+            || is_sidelined(&self.shared.view.borrow())
+    }
+
     /// The time since a renewal was granted. A leader that can't save its log is still heard, but grants nothing.
     pub fn unrenewed_for(&self) -> Duration {
         self.shared.link.unanswered_for()

@@ -1,7 +1,8 @@
 //! The one routing loop. The map is a hint and the owner decides.
 //!
 //! A call is held while its shard has no owner, and sent again only when it is known not to have
-//! run. "Not here" comes back to the node that the call entered at, so calls never form chains.
+//! run. "Not here" comes back to the node that the call entered at, so calls never form chains. So does an
+//! owner's word that the object is a straggler on another node.
 
 use std::{convert::Infallible, pin::pin, sync::Arc, task::Poll, time::Duration};
 
@@ -32,12 +33,31 @@ pub enum Owner {
     },
 }
 
+/// The node that an attempt goes to.
+#[derive(Clone, Copy)]
+pub struct Venue {
+    shard: ShardId,
+    epoch: Epoch,
+    node: Incarnation,
+    /// Otherwise it has the object as a straggler.
+    is_owner: bool,
+}
+
+/// How long a node may take over an attempt once the shard has left it.
+#[derive(Clone, Copy)]
+enum Patience {
+    LastAnswers,
+    WhileItLives,
+}
+
 /// Why one attempt at a call gave no answer.
 #[derive(Debug)]
 pub enum Miss<E> {
     /// The node refused the call without running it. `epoch` is the newest that it knows of, or
     /// the default if it didn't say.
     NotHere { epoch: Epoch },
+    /// The owner refused it, since the object still runs on this earlier one.
+    At(Incarnation),
     /// The call never left this node.
     NotSent,
     /// Anything else. The call is not sent again.
@@ -76,15 +96,26 @@ impl View {
 
     fn owner(&self, shard: ShardId, own_address: &Address) -> Option<(Owner, Epoch)> {
         let holding = self.map.holdings.get(shard);
-        let node = holding.owner.filter(|node| self.map.is_live(*node))?;
-        let address = &self.map.nodes[&node].address;
-        let owner = match &self.local {
-            Some((local, storage)) if *local == node => Owner::Local(storage.clone()),
+        Some((self.way_to(holding.owner?, holding.epoch, own_address)?, holding.epoch))
+    }
+
+    fn way_to(&self, node: Incarnation, epoch: Epoch, own_address: &Address) -> Option<Owner> {
+        let address = &self.map.nodes.get(&node).filter(|_| self.map.is_live(node))?.address;
+        match &self.local {
+            Some((local, storage)) if *local == node => Some(Owner::Local(storage.clone())),
             // An earlier incarnation, which the leader has yet to expire.
-            _ if address == own_address => return None,
-            _ => Owner::Remote { address: address.clone(), epoch: holding.epoch },
-        };
-        Some((owner, holding.epoch))
+            _ if address == own_address => None,
+            _ => Some(Owner::Remote { address: address.clone(), epoch }),
+        }
+    }
+
+    fn is_sound(&self, node: Incarnation) -> bool {
+        matches!(self.map.standing(node), Some(Standing::Serving | Standing::Draining))
+    }
+
+    /// Whether a call that has not been sent there should go elsewhere.
+    fn is_over(&self, venue: Venue) -> bool {
+        if venue.is_owner { self.has_ended(venue.shard, venue.epoch) } else { !self.is_sound(venue.node) }
     }
 
     /// Whether the shard's owner at `epoch` has lost it, or has been expired.
@@ -123,11 +154,21 @@ impl Member {
         until(&self.shared.view, |view| view.has_ended(shard, epoch)).await;
     }
 
-    /// Like [`Self::deposed`], but after a planned move it gives the old owner's last answers time
-    /// to arrive.
-    pub async fn lost(&self, shard: ShardId, epoch: Epoch) {
-        let owner = self.shared.view.borrow().map.holdings.get(shard).owner;
-        self.stuck(shard, epoch, owner).await;
+    /// Waits until no answer can be expected of a call that an object has taken there. That outlasts a move of its shard.
+    pub async fn lost(&self, venue: Venue) {
+        let view = &self.shared.view;
+        until(view, |view| view.is_over(venue) && !view.is_sound(venue.node)).await;
+        let address = view.borrow().map.nodes.get(&venue.node).map(|node| node.address.clone());
+        let peer = address.filter(|address| address != self.address());
+        // It may have been sidelined for its disk, and not for a cut.
+        let silent = OptionFuture::from(peer.as_ref().map(|peer| self.until_silent(peer)));
+        if peer.as_ref().is_none_or(|peer| self.is_answering(peer)) {
+            tokio::select! {
+                biased;
+                () = until(view, |view| !view.map.is_live(venue.node)) => {}
+                Some(()) = silent => {}
+            }
+        }
     }
 
     /// For an attempt of [`Self::with_owner`]: gets through to the shard's owner at `epoch`.
@@ -140,11 +181,28 @@ impl Member {
         epoch: Epoch,
         reach: impl Future<Output = Option<T>>,
     ) -> Result<T, Miss<E>> {
+        self.reach_until(|view| view.has_ended(shard, epoch), reach).await
+    }
+
+    /// The same for an attempt of [`Self::with_object`].
+    pub async fn dial_at<T, E>(
+        &self,
+        venue: Venue,
+        reach: impl Future<Output = Option<T>>,
+    ) -> Result<T, Miss<E>> {
+        self.reach_until(|view| view.is_over(venue), reach).await
+    }
+
+    async fn reach_until<T, E>(
+        &self,
+        is_over: impl Fn(&Arc<View>) -> bool,
+        reach: impl Future<Output = Option<T>>,
+    ) -> Result<T, Miss<E>> {
         // A watch wakes its waiters one by one, so `with_owner` may hear of a failover first. It then
         // polls its attempt a last time, and that poll must read the view, not wait to be woken.
-        let mut deposed = pin!(self.deposed(shard, epoch));
+        let mut deposed = pin!(until(&self.shared.view, &is_over));
         let deposed = std::future::poll_fn(|context| {
-            let has_ended = self.shared.view.borrow().has_ended(shard, epoch);
+            let has_ended = is_over(&self.shared.view.borrow());
             if has_ended { Poll::Ready(()) } else { deposed.as_mut().poll(context) }
         });
         tokio::select! {
@@ -167,22 +225,51 @@ impl Member {
     }
 
     /// The same, for a call that may wait for an owner for `hold`.
-    pub async fn with_owner_within<T, E, F: Future<Output = Result<T, Miss<E>>>>(
+    pub fn with_owner_within<T, E, F: Future<Output = Result<T, Miss<E>>>>(
         &self,
         hold: Duration,
         shard: ShardId,
         mut attempt: impl FnMut(Owner) -> F,
+    ) -> impl Future<Output = Result<T, RouteError<E>>> {
+        self.route(hold, Patience::LastAnswers, shard, move |owner, _| attempt(owner))
+    }
+
+    /// The same for an object that may stay behind a move. An attempt lasts until its venue is [lost](Self::lost), so it has to
+    /// notice a broken connection by itself.
+    pub fn with_object<T, E, F: Future<Output = Result<T, Miss<E>>>>(
+        &self,
+        shard: ShardId,
+        attempt: impl FnMut(Owner, Venue) -> F,
+    ) -> impl Future<Output = Result<T, RouteError<E>>> {
+        self.route(HOLD, Patience::WhileItLives, shard, attempt)
+    }
+
+    async fn route<T, E, F: Future<Output = Result<T, Miss<E>>>>(
+        &self,
+        hold: Duration,
+        patience: Patience,
+        shard: ShardId,
+        mut attempt: impl FnMut(Owner, Venue) -> F,
     ) -> Result<T, RouteError<E>> {
         let env = &self.shared.env;
         let mut deadline = None;
         let mut backoff = Backoff::new(FIRST_RETRY, SLOWEST_RETRY);
         let (mut refused_at, mut redirects) = (None, 0u32);
+        let (mut straggles_at, mut has_missed_straggler) = (None, false);
         loop {
             let view = self.shared.view.borrow().clone();
             let holding = view.map.holdings.get(shard);
             // An owner that has refused a recalled shard has released it, and will refuse again.
             let is_released = holding.leaving && refused_at == Some(holding.epoch);
-            let owner = view.owner(shard, self.address()).filter(|_| !is_released);
+            let (epoch, is_owner) = (holding.epoch, straggles_at.is_none());
+            let node = straggles_at.take().or(holding.owner.filter(|_| !is_released));
+            let way = node.and_then(|node| {
+                Some((view.way_to(node, epoch, self.address())?, Venue { shard, epoch, node, is_owner }))
+            });
+            // Its owner is about to drop a straggler that nobody can reach.
+            let way = way.filter(|(way, _)| {
+                is_owner || !matches!(way, Owner::Remote { address, .. } if !self.is_answering(address))
+            });
             // A group stays open for good, and one that no node may own would pass for an outage.
             let can_open = shard.group().jurisdiction().is_some_and(|jurisdiction| {
                 !view.map.homes.contains_key(&shard.group())
@@ -192,18 +279,18 @@ impl Member {
             if can_open {
                 let _ = self.shared.link.ask(&Request::Open(shard.group()), CATCH_UP).await;
             }
-            if let Some((owner, epoch)) = owner {
+            if let Some((owner, venue)) = way {
                 let peer = match &owner {
                     Owner::Remote { address, .. } => Some(address.clone()),
                     Owner::Local(_) => None,
                 };
                 let outcome = {
-                    let mut attempting = pin!(attempt(owner));
+                    let mut attempting = pin!(attempt(owner, venue));
                     tokio::select! {
                         biased;
                         outcome = &mut attempting => Some(outcome),
                         // The view may have changed since the attempt was polled: see `dial`.
-                        () = self.stuck(shard, epoch, holding.owner) => attempting.now_or_never(),
+                        () = self.stuck(venue, patience) => attempting.now_or_never(),
                         never = self.watch_owner(peer.as_ref()) => match never {},
                     }
                 };
@@ -215,6 +302,19 @@ impl Member {
                     Ok(answer) => return Ok(answer),
                     Err(Miss::Failed(error)) => return Err(RouteError::Failed(error)),
                     Err(Miss::NotSent) => drop(peer.map(|peer| self.shared.peers.watch(&peer))),
+                    Err(Miss::At(node)) if is_owner => {
+                        metrics::counter!("leasehold_calls_to_stragglers_total").increment(1);
+                        straggles_at = Some(node);
+                        continue;
+                    }
+                    // It has just left for its owner.
+                    Err(Miss::NotHere { .. } | Miss::At(_))
+                        if !is_owner && !std::mem::replace(&mut has_missed_straggler, true) =>
+                    {
+                        continue;
+                    }
+                    Err(Miss::At(_)) => {}
+                    Err(Miss::NotHere { .. }) if !is_owner => {}
                     Err(Miss::NotHere { epoch: known }) => {
                         metrics::counter!("leasehold_calls_redirected_total").increment(1);
                         redirects += 1;
@@ -242,12 +342,13 @@ impl Member {
         std::future::pending().await
     }
 
-    /// Waits until no answer can be expected from `owner` any more.
-    async fn stuck(&self, shard: ShardId, epoch: Epoch, owner: Option<Incarnation>) {
-        self.deposed(shard, epoch).await;
-        let standing = |view: &View| view.map.standing(owner?);
-        let can_answer = |view: &View| matches!(standing(view), Some(Standing::Serving | Standing::Draining));
-        self.view_until(LAST_ANSWERS, |view| !can_answer(view)).await;
+    /// Waits until no answer can be expected from there any more.
+    async fn stuck(&self, venue: Venue, patience: Patience) {
+        until(&self.shared.view, |view| view.is_over(venue)).await;
+        match patience {
+            Patience::LastAnswers => self.view_until(LAST_ANSWERS, |view| !view.is_sound(venue.node)).await,
+            Patience::WhileItLives => Box::pin(self.lost(venue)).await,
+        }
     }
 
     async fn view_until(&self, limit: Duration, test: impl Fn(&Arc<View>) -> bool) {

@@ -155,6 +155,7 @@ impl Host {
                     () = self.run_until_retired() => {}
                     () = self.runner.killed() => {}
                     () = self.deposed_with_objects() => {}
+                    () = self.saved.broken() => self.fail("an object that stayed behind a move has lost its new owner"),
                     exit = process.exited() => self.fail(&exit.to_string()),
                 }
                 self.runner.kill();

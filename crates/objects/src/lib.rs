@@ -10,7 +10,7 @@
 //!
 //! | Module | Promise |
 //! | --- | --- |
-//! | `grant` | An object runs in one process at a time. A large one has its own, and keeps its files for the next |
+//! | `grant` | An object runs in one process at a time. A large one has its own, and keeps its files for the next. It may stay behind a move |
 //! | `handover` | It leaves that process in one way and by one deadline, whatever the reason |
 //! | `guests` | Its hibernatable WebSockets go with it, unless a message could be lost or repeated |
 //! | `intake` | Every whole commit of a granted object reaches storage, in order |
@@ -20,8 +20,8 @@
 //! | `queue` | A busy object's calls take turns with its neighbours', and those that nobody waits for are dropped |
 //! | `waiting` | Calls that stay open keep no other kind of call out |
 //! | `room` | Objects stay within the memory budget |
-//! | `thinning` | A move holds calls only while the objects in use leave |
-//! | `doors` | No object leaves in a move while another's work may still call it |
+//! | `thinning` | Below format 5, a move holds calls only while the objects in use leave |
+//! | `doors` | Below format 5, no object leaves in a move while another's work may still call it |
 //! | `suspects` | An alarm that ends its process is given up, and its neighbours' alarms are not |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     io,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -30,7 +30,7 @@ use crate::{
     disk_shares::DiskShares,
     doors::{Doors, Shut},
     follow,
-    grant::{self, Busy, Entry, Grant},
+    grant::{self, Busy, Entry, Grant, Stragglers},
     handover::{LONGEST_STALL, WORK_BEFORE_MOVE, WORK_PATIENCE},
     host::Host,
     hosts::Hosts,
@@ -59,11 +59,13 @@ pub struct Options {
     /// Past a tenant's share of it, calls to its others are refused as overloaded.
     pub max_objects: usize,
     pub service_code: ServiceCode,
+    /// How long the objects of a node that drains may serve on there for their work.
+    pub time_in_drain: Duration,
 }
 
 impl Options {
     pub fn new(dir: impl Into<PathBuf>, service_code: ServiceCode) -> Self {
-        Self { dir: dir.into(), max_objects: 300_000, service_code }
+        Self { dir: dir.into(), max_objects: 300_000, service_code, time_in_drain: WORK_PATIENCE }
     }
 }
 
@@ -87,12 +89,14 @@ pub(crate) struct ObjectsNode {
     pub hosts: Hosts,
     pub doors: Arc<Doors>,
     pub grants: Mutex<HashMap<ObjectKey, Arc<Grant>>>,
+    pub stragglers: Stragglers,
     pub suspects: Suspects,
     pub openings: Openings,
     pub disk_shares: DiskShares,
     grant_shares: Shares,
     runtimes: Runtimes,
     pub service_code: ServiceCode,
+    pub time_in_drain: Duration,
     max_objects: usize,
 }
 
@@ -107,12 +111,14 @@ impl Objects {
             hosts,
             doors: Doors::new(),
             grants: Mutex::default(),
+            stragglers: Stragglers::default(),
             suspects: Suspects::default(),
             openings: Openings::default(),
             disk_shares: DiskShares::default(),
             grant_shares: Shares::new(options.max_objects as u64),
             runtimes,
             service_code: options.service_code,
+            time_in_drain: options.time_in_drain,
             max_objects: options.max_objects,
         });
         let following = AbortOnDropHandle::new(tokio::spawn(follow::follow(node.clone())));
@@ -231,6 +237,17 @@ impl Objects {
 
     pub fn is_open(&self, key: &ObjectKey) -> bool {
         self.node.grants.lock().contains_key(key)
+    }
+
+    /// Whether the object still runs here though its shard has moved.
+    pub fn has_straggler(&self, key: &ObjectKey) -> bool {
+        let grant = || self.node.grants.lock().get(key).cloned();
+        self.node.stragglers.are_any() && grant().is_some_and(|grant| grant.is_straggler())
+    }
+
+    /// Says whether shards may be leaving to relieve the node. Its stragglers' timers then get less time.
+    pub fn set_strained(&self, is_strained: bool) {
+        self.node.stragglers.is_node_strained.store(is_strained, Relaxed);
     }
 
     /// The open objects with the most calls since this was last called. It walks them all.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
-use leasehold_model::Epoch;
+use leasehold_member::Venue;
 use leasehold_runtime::Visitor;
 use leasehold_streams::websocket::Message;
 use metrics::counter;
@@ -58,13 +58,13 @@ struct Entry {
     backlog: Backlog,
 }
 
-/// A line to the object's node, with the shard's epoch if that is another.
-struct Owner(Line, Option<Epoch>);
+/// A line to the object's node, and which that is if it is another.
+struct Owner(Line, Option<Venue>);
 
 impl Entry {
     fn reach(&self, callee: Callee, request: u32, sent: u64) -> Owner {
         match callee {
-            Callee::Remote(line, epoch) => Owner(line, Some(epoch)),
+            Callee::Remote(line, venue) => Owner(line, Some(venue)),
             Callee::Local(started) => {
                 let (near, far) = pipe(&self.backlog, None);
                 host(&self.node, started, far, request, sent);
@@ -78,7 +78,7 @@ impl Entry {
         owner: &Owner,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        let lost = OptionFuture::from(owner.1.map(|epoch| self.node.member.lost(self.call.shard, epoch)));
+        let lost = OptionFuture::from(owner.1.map(|venue| self.node.member.lost(venue)));
         tokio::select! {
             biased;
             done = work => done,

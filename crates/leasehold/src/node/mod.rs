@@ -30,7 +30,8 @@ use leasehold_control::wire::Defect;
 use leasehold_ingress::{Ingress, Listeners, Locator};
 use leasehold_logbook::Logbook;
 use leasehold_member::{Member, NodeConfig};
-use leasehold_objects::Objects;
+use leasehold_model::Format;
+use leasehold_objects::{Objects, handover::WORK_BEFORE_MOVE};
 use leasehold_peer::control_router;
 use leasehold_runtime::Runtimes;
 use leasehold_services::Services;
@@ -73,7 +74,11 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let collector = collector::start(&settings.collector, &member)?;
     let (runtimes, incoming) =
         runtimes::start(&settings, &process, &member, logbook.clone(), collector.clone()).await?;
-    let objects = leasehold_objects::Options::new(settings.data.join("objects"), leasehold_services::code);
+    let mut objects =
+        leasehold_objects::Options::new(settings.data.join("objects"), leasehold_services::code);
+    if settings.dev {
+        objects.time_in_drain = WORK_BEFORE_MOVE;
+    }
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
     let acme = start_acme(&settings, ports.certificates.clone(), &process, &member).await;
     // Only a node that has shown that it can run code and save its writes may be given shards.
@@ -171,7 +176,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         .merge(ingress.peer_router())
         .merge(code::peer_router(runtimes.versions().clone()))
         .merge(heirs::peer_router(objects.clone()))
-        .merge(old_code::peer_router(objects.clone()))
+        .merge(old_code::peer_router(member.clone(), objects.clone()))
         .merge(services.router())
         .merge(api.peer_router())
         .merge(acme.as_ref().map(Acme::peer_router).unwrap_or_default())
@@ -218,10 +223,12 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let leave = async {
         tracing::info!("draining; a second signal stops at once");
         let hand_over = async {
+            // From format 5, its objects do their work after their shards have gone.
+            let waits = !settings.dev && member.format() < Format::V0_6;
             let work = async {
                 tokio::select! {
-                    () = objects.finish_work(), if !settings.dev => {}
-                    _ = disk_lost.clone(), if !settings.dev => {}
+                    () = objects.finish_work(), if waits => {}
+                    _ = disk_lost.clone(), if waits => {}
                     else => {}
                 }
             };

@@ -50,6 +50,7 @@ impl Workload for NodeWorkload {
             self.runtimes.memory_pressure(|tenant| catalog.tenant(tenant).is_some_and(|it| owns(it.group)));
         let is_busy = measured.as_ref().is_some_and(|it| it.used() > it.cores / 2.0);
         self.is_strained.send_replace(is_busy || memory > 1.0);
+        self.objects.set_strained(*self.is_strained.borrow());
         Usage { memory, measured, ..Usage::default() }
     }
 
@@ -69,6 +70,10 @@ impl Workload for NodeWorkload {
 
     fn on_recall(&self, shards: Vec<ShardId>, heirs: Heirs) -> BoxFuture<'_, ()> {
         join(self.objects.thin_out(shards), until_warm(heirs, &self.peers)).map(drop).boxed()
+    }
+
+    fn until_warm(&self, heirs: Heirs) -> BoxFuture<'_, ()> {
+        until_warm(heirs, &self.peers).boxed()
     }
 
     fn on_urgent_recall(&self, shards: Vec<ShardId>) -> BoxFuture<'_, ()> {

@@ -10,19 +10,18 @@
 //! An abort takes a process over a millisecond, so thousands of idle objects get none. A *closed* object takes no call where it is.
 
 use std::{
-    future::pending,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use leasehold_model::catalog::CodeUpdate;
 use leasehold_runtime::Order;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{Grant, State, life::Stay};
 use crate::{
-    handover::{Departure, Doing, Manner, Step, Trial, WORK_LIMIT, WORK_PATIENCE, Work},
+    handover::{Departure, Doing, Manner, Step, Trial, WORK_BEFORE_MOVE, WORK_LIMIT, WORK_PATIENCE, Work},
     host::Host,
     target::Target,
     timers::now_ms,
@@ -35,8 +34,8 @@ const LEAST_ALARM_NOTICE: Duration = Duration::from_millis(200);
 /// How long a look holds the object's next alarm back. It outlasts the time to the next look.
 const ALARM_PAUSE: Duration = Duration::from_secs(1);
 /// A process that takes longer to answer is left to a trial, which can tell if it is stuck.
-const ASK_PATIENCE: Duration = Duration::from_millis(500);
-const CHECK_EVERY: Duration = Duration::from_millis(500);
+pub(super) const ASK_PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const CHECK_EVERY: Duration = Duration::from_millis(500);
 
 /// An object's open calls and streams, by the round of its [`Departure`] in which they began. Each holds its count once more.
 #[derive(Default)]
@@ -70,7 +69,7 @@ impl Grant {
     pub fn send_off(&self, from: &Host, deadline: Instant) {
         let mut state = self.state.lock();
         if state.placement.as_ref().is_some_and(|at| std::ptr::eq(at.host(), from))
-            && state.sent_off.is_none()
+            && state.sent_off.is_none_or(|earlier| deadline < earlier)
         {
             state.sent_off = Some(deadline);
             drop(state);
@@ -117,7 +116,13 @@ impl Stay<'_> {
     fn time_for_work(&self) -> Duration {
         let catalog = self.node.member.catalog();
         let is_immediate = Target::code_update(&catalog, self.key().namespace) == Some(CodeUpdate::Immediate);
-        if is_immediate && self.is_outdated(&catalog) { Duration::ZERO } else { WORK_PATIENCE }
+        let for_code = match (self.is_outdated(&catalog), is_immediate) {
+            (true, true) => Some(Duration::ZERO),
+            (true, false) => Some(WORK_PATIENCE),
+            (false, _) => self.host().runner.is_retired().then_some(WORK_PATIENCE),
+        };
+        let for_move = self.object.is_straggler().then(|| self.time_to_straggle());
+        for_code.into_iter().chain(for_move).min().unwrap_or(WORK_PATIENCE)
     }
 
     async fn serve_until_free(&self, departure: &mut Departure) -> Manner {
@@ -130,11 +135,20 @@ impl Stay<'_> {
         let mut staying = None;
         while self.grant.is_ajar() {
             departure.hasten(Instant::now() + self.time_for_work());
-            let turnover = self.grant.state.lock().turnover;
+            let (turnover, sent_off) = {
+                let state = self.grant.state.lock();
+                (state.turnover, state.sent_off)
+            };
+            sent_off.into_iter().for_each(|deadline| departure.hasten(deadline));
+            let asked = Instant::now();
             let is_stuck = async {
                 sleep(ASK_PATIENCE).await;
                 while !self.is_in_use() && Instant::now() < departure.deadline() {
                     sleep(ASK_PATIENCE).await;
+                    // No new code is waiting to end a loop, and a trial that is answered cuts nothing.
+                    if self.object.is_straggler() && asked.elapsed() >= WORK_BEFORE_MOVE {
+                        break;
+                    }
                 }
             };
             let (doing, work) = tokio::select! {
@@ -209,6 +223,7 @@ impl Stay<'_> {
     async fn wait_closed(&self, work: Work) -> Manner {
         if work.is_pending() {
             let _staying = self.host().crowd.count_staying();
+            let time = self.time_for_background_work().unwrap_or(WORK_PATIENCE);
             let is_wanted = async {
                 while self.may_finish_work() && self.until_alarm().is_none_or(|time| time > ALARM_NOTICE) {
                     sleep(CHECK_EVERY).await;
@@ -217,7 +232,7 @@ impl Stay<'_> {
             tokio::select! {
                 biased;
                 () = is_wanted => {}
-                _ = timeout(WORK_PATIENCE, self.grant.until_work_is_done()) => {}
+                _ = timeout(time, self.grant.until_work_is_done()) => {}
             }
             return Manner::Forced;
         }
@@ -225,9 +240,11 @@ impl Stay<'_> {
             return Manner::Forced;
         }
         self.keeps_process.lock().take();
-        match self.until_alarm() {
-            Some(time) => sleep(time - ALARM_NOTICE.min(time / 2)).map(|()| Manner::Forced).await,
-            None => pending().await,
+        let alarm = self.until_alarm().map(|time| sleep(time - ALARM_NOTICE.min(time / 2)));
+        tokio::select! {
+            Some(()) = OptionFuture::from(alarm) => {}
+            () = self.object.left_behind().then(|()| Box::pin(self.wait_idle(work))) => {}
         }
+        Manner::Forced
     }
 }

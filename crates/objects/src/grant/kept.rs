@@ -18,7 +18,10 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Grant, Phase, life::IDLE_CHECK};
+use super::{
+    Grant, Phase,
+    life::{IDLE_CHECK, wanted_elsewhere},
+};
 use crate::{Refusal, objects::ObjectsNode, target::Target};
 
 /// Files are kept for one check for each MiB, up to an hour.
@@ -75,7 +78,7 @@ impl Kept {
         while !grant.has_waiting_calls() {
             tokio::select! {
                 biased;
-                () = self.object.wanted_back() => return None,
+                () = wanted_elsewhere(&self.object) => return None,
                 () = grant.attention.notified() => {}
                 () = sleep_until(next_check) => {
                     grant.state.lock().files = None;

@@ -186,8 +186,15 @@ impl Stay<'_> {
                 _ = timeout(WORK_PATIENCE, must_stop).await;
             }
         };
+        let has_straggled = async {
+            self.object.left_behind().await;
+            if manner != Manner::Forced {
+                sleep(self.time_to_straggle().min(WORK_PATIENCE)).await;
+            }
+        };
         tokio::select! {
             () = wanted_back => {}
+            () = has_straggled => {}
             () = is_unwanted => {}
         }
     }
@@ -324,8 +331,12 @@ impl Stay<'_> {
             }
             Task::Save => {
                 self.files_to_keep.lock().take();
-                // This fails only if the node is deposed, and then storage discards what wasn't saved.
-                let is_saved = self.object.gate().pass().await.is_ok();
+                // This fails only if the node is deposed, or a straggler dropped. Storage then discards what wasn't saved.
+                let gate = self.object.gate();
+                let is_saved = gate.pass().await.is_ok();
+                if is_saved {
+                    host.saved.leave(&gate);
+                }
                 host.unsettled_objects.fetch_sub(is_saved.into(), SeqCst);
                 self.guests.see_off().await;
                 is_saved

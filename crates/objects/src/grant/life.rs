@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::{Grant, Phase, Placement, Size, kept::Kept, leave::Outcome, work::Renewals};
 use crate::{
     Refusal, disk_shares,
+    doors::can_call,
     gate::ObjectGate,
     guests::Guests,
     handover::{Departure, MOST_ABORTS, Manner, pause_after},
@@ -70,6 +71,14 @@ async fn pass_through_processes(
     }
 }
 
+/// Resolves when an object that is in no process should be given back.
+pub async fn wanted_elsewhere(object: &OpenObject) {
+    tokio::select! {
+        () = object.wanted_back() => {}
+        () = object.left_behind() => {}
+    }
+}
+
 /// A move doesn't wait for an object to be opened.
 async fn unless_wanted_back<T>(
     object: Option<&OpenObject>,
@@ -77,7 +86,7 @@ async fn unless_wanted_back<T>(
 ) -> Result<T, Ending> {
     tokio::select! {
         biased;
-        Some(()) = OptionFuture::from(object.map(OpenObject::wanted_back)) => Err(None),
+        Some(()) = OptionFuture::from(object.map(wanted_elsewhere)) => Err(None),
         done = work => Ok(done?),
     }
 }
@@ -95,6 +104,7 @@ pub struct Stay<'a> {
     pub keeps_process: Mutex<Option<Arc<()>>>,
     /// Set once its process has started.
     pub agent: OnceLock<Arc<Agent>>,
+    pub counted_as_idle: OnceLock<Arc<()>>,
     needs_restore: bool,
     class: String,
     suspect: Option<Suspect>,
@@ -108,13 +118,20 @@ impl<'a> Stay<'a> {
     ) -> Result<(Self, Place), Ending> {
         let (tenant, version) =
             Target::of_object(&node.member.catalog(), &grant.key).map(|it| (it.tenant.id, it.version))?;
+        let storage = node.member.storage().borrow().clone().ok_or(Refusal::NotHere)?;
+        // Its callers should not wait for a place here first.
+        if let Some(earlier) = storage.straggler_at(grant.shard, grant.key) {
+            return Err(Some(Refusal::At(earlier)));
+        }
         let place = room::take(node, &grant.key, tenant, version);
         let place = unless_wanted_back(kept.as_ref().map(|kept| &*kept.object), place).await?;
-        let storage = node.member.storage().borrow().clone().ok_or(Refusal::NotHere)?;
         let object = match kept {
             Some(kept) => kept.object.clone(),
             None => Arc::new(storage.open(grant.shard, grant.key).await.map_err(Refusal::from)?),
         };
+        if can_call(grant.key.kind) {
+            object.allow_straggling();
+        }
         // A revert may have removed it while its alarm waited. Granted now, it would run with no name.
         if object.is_new() && grant.is_for_alarm && grant.state.lock().name.is_none() {
             return Err(Some(Refusal::Unavailable("it has just been removed".into())));
@@ -141,7 +158,7 @@ impl<'a> Stay<'a> {
             moved.ok().filter(|has_moved| *has_moved).ok_or(None)?;
             counter!("leasehold_object_files_reused_total").increment(1);
         }
-        let (cut, guests, files_to_keep, agent) = Default::default();
+        let (cut, guests, files_to_keep, agent, counted_as_idle) = Default::default();
         let keeps_process = Mutex::new(Some(seat.host.in_use.clone()));
         Ok((
             Self {
@@ -154,6 +171,7 @@ impl<'a> Stay<'a> {
                 files_to_keep,
                 keeps_process,
                 agent,
+                counted_as_idle,
                 needs_restore,
                 class,
                 suspect,
@@ -189,14 +207,29 @@ impl<'a> Stay<'a> {
         let placed = tokio::select! {
             biased;
             called_away = self.called_away() => called_away.map(|()| None),
+            () = self.object.left_behind() => Ok(None),
             () = self.host().runner.retired() => self.host().failure_to_start().map_or(Ok(None), Err),
             placed = Box::pin(self.place(place)) => placed.map(Some),
         };
-        let (mut tries, mut renewals, mut departure) = (0, Renewals::begin(&self), None);
-        let kept = loop {
-            let manner = match &placed {
-                Ok(Some(placement)) => self.serve(placement, tries, &mut renewals, &mut departure).await,
-                _ => Manner::Forced,
+        let kept = tokio::select! {
+            biased;
+            never = self.straggle() => match never {},
+            kept = self.serve_until_gone(placed.as_ref().ok().and_then(Option::as_ref)) => kept,
+        };
+        if let Some(fault) = self.host().fault.get()
+            && let Some(alarm_ms) = self.due_alarm()
+        {
+            self.node.suspects.add(*self.key(), self.host().version.id, alarm_ms, fault);
+        }
+        placed.map(|_| kept)
+    }
+
+    async fn serve_until_gone(&self, placement: Option<&Arc<Placement>>) -> Option<Kept> {
+        let (mut tries, mut renewals, mut departure) = (0, Renewals::begin(self), None);
+        loop {
+            let manner = match placement {
+                Some(placement) => self.serve(placement, tries, &mut renewals, &mut departure).await,
+                None => Manner::Forced,
             };
             let began = Instant::now();
             match Box::pin(self.hand_over(manner)).await {
@@ -207,15 +240,9 @@ impl<'a> Stay<'a> {
                     departure.called_off(Instant::now(), began.elapsed());
                     self.grant.state.lock().serves_on = true;
                 }
-                Outcome::Left(kept) => break kept,
+                Outcome::Left(kept) => return kept,
             }
-        };
-        if let Some(fault) = self.host().fault.get()
-            && let Some(alarm_ms) = self.due_alarm()
-        {
-            self.node.suspects.add(*self.key(), self.host().version.id, alarm_ms, fault);
         }
-        placed.map(|_| kept)
     }
 
     /// Resolves when the object must leave though no call asks for that.
@@ -287,6 +314,7 @@ impl<'a> Stay<'a> {
         let guest_list = self.object.note();
         // An inert instance may have opened the database before its file was there...
         self.stop_instances().await;
+        host.saved.enter(&self.object.gate());
         host.intake().hold(self.object.clone(), Arc::downgrade(self.grant), name.clone(), place);
         if let Some(suspect) = self.suspect.filter(|suspect| suspect.failures > 0) {
             self.count_failures(&process, suspect).await;

@@ -20,6 +20,7 @@ mod kept;
 mod leave;
 mod life;
 mod size;
+mod straggle;
 mod work;
 
 use std::{
@@ -38,10 +39,11 @@ use leasehold_turns::MOST_WAITING;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub use self::{alarms::finish_alarms, condemn::Hearing, life::live, size::Size};
+pub use self::{alarms::finish_alarms, condemn::Hearing, life::live, size::Size, straggle::Stragglers};
 use self::{
     depart::OpenCalls,
     finishing::{Ajar, STUCK},
+    straggle::Straggling,
 };
 use crate::{
     Caller, Knock, Refusal, Visit, doors::Stake, gate::ObjectGate, guests::Guests, host::Host,
@@ -87,8 +89,9 @@ struct State {
     turnover: u64,
     open_calls: OpenCalls,
     ajar: Option<Ajar>,
-    /// When its time for work ends, if it has been sent off from its code.
+    /// When its time for work ends, if it has been sent off from its code or its node.
     sent_off: Option<Instant>,
+    straggling: Option<Straggling>,
     /// Whether it has been found to have work since it began to depart, and so takes all calls where it is.
     serves_on: bool,
     /// Whether a hand-over has started its `[onHibernate]`, and so is no longer called off.
@@ -202,6 +205,7 @@ impl Grant {
             open_calls: OpenCalls::default(),
             ajar: None,
             sent_off: None,
+            straggling: None,
             serves_on: false,
             has_begun_hook: false,
             stake: None,
@@ -406,7 +410,7 @@ impl Grant {
         let mut state = self.state.lock();
         if !matches!(phase, Phase::Leaving) {
             (state.placement, state.ajar, state.stake) = (None, None, None);
-            (state.sent_off, state.serves_on) = (None, false);
+            (state.sent_off, state.serves_on, state.straggling) = (None, false, None);
             (state.are_alarms_paused, state.has_begun_hook) = (false, false);
         }
         state.phase = phase;

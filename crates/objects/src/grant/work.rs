@@ -26,7 +26,7 @@ use crate::{
     timers::now_ms,
 };
 
-const LOOKS: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(500));
+pub(super) const LOOKS: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(500));
 /// workerd ends an object that has had no request for 70 s, whatever it is doing.
 const RENEW_AFTER: Duration = Duration::from_secs(36);
 /// The longest that Cloudflare lets an object run with no request, if its work gives it no claim to stay.
@@ -56,7 +56,7 @@ impl Grant {
 
     /// What was promised in the last `ago` counts as mere background. Gives nothing if it can't tell: a call in flight
     /// hides all that is not promised, and may leave more behind.
-    async fn look(&self, host: &Host, ago: Duration) -> Option<Work> {
+    pub(super) async fn look(&self, host: &Host, ago: Duration) -> Option<Work> {
         let had_calls = self.calls() > 0;
         if !host.drained().ok()?.is_running(&self.key) {
             return (!had_calls).then_some(Work::None);
@@ -199,7 +199,7 @@ impl Stay<'_> {
 
     pub fn report_cut_work(&self, work: Work, calls: u32) {
         counter!("leasehold_object_work_cut_total").increment(1);
-        let cause = if self.grant.held_by().is_some() {
+        let cause = if self.grant.held_by().is_some() || self.object.is_straggler() {
             "it is moving to another node"
         } else if !self.may_finish_work() {
             "its tenant is suspended or its class is deleted"

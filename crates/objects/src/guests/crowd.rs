@@ -18,6 +18,7 @@ pub struct Crowd {
     leaving: Arc<()>,
     staying: Arc<()>,
     frozen: Arc<()>,
+    idle_stragglers: Arc<()>,
 }
 
 fn count(holders: &Arc<()>) -> usize {
@@ -41,6 +42,15 @@ impl Crowd {
     /// Keep the result while an object works on in a process that it has to leave.
     pub fn count_staying(&self) -> Arc<()> {
         self.staying.clone()
+    }
+
+    /// Keep the result until the object has given up its seat.
+    pub fn count_idle_straggler(&self) -> Arc<()> {
+        self.idle_stragglers.clone()
+    }
+
+    pub fn idle_stragglers(&self) -> usize {
+        count(&self.idle_stragglers)
     }
 
     /// For an object that is frozen. Returns if the process has to stay.

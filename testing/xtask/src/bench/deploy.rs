@@ -1,4 +1,4 @@
-//! A ticket shop gets new code in mid-sale: once by itself, and once with payments, webhooks, long alarms and streams in flight.
+//! A ticket shop gets new code in mid-sale, or has a node drained: once by itself, and once with payments, webhooks, long alarms and streams in flight.
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,8 @@ use super::table::Figure;
 pub const NODE_CORES: usize = 3;
 /// It aims at 70% of the busiest node's cores. The figures say what it took.
 const RATE: f64 = 3700.0;
+/// The two nodes that are left have to bear it.
+const RATE_OF_DRAIN: f64 = 2400.0;
 const RAMP_SECONDS: u32 = 10;
 /// Carts stay open for their alarms, and this aims at 10,000 of them.
 const WARM_UP_SECONDS: u64 = 40;
@@ -31,16 +33,30 @@ fn shop() -> Script {
     script.module("shop.js", &main).object("DESKS", "Desk")
 }
 
-pub async fn in_mid_sale(contender: &Contender, rate: Option<f64>) -> Result<Vec<Figure>> {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    Deploy,
+    /// Of the node that the shop began on. No client enters there.
+    Drain,
+}
+
+pub async fn in_mid_sale(contender: &Contender, change: Change, rate: Option<f64>) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
-    for (title, jobs) in [("deploy", 0), ("deploy with work", 120)] {
-        let rows = deploy(contender, rate.unwrap_or(RATE), jobs).await?;
+    let rate = rate.unwrap_or(if change == Change::Drain { RATE_OF_DRAIN } else { RATE });
+    for (suffix, jobs) in [("", 0), (" with work", 120)] {
+        let title = format!("{change:?}{suffix}").to_lowercase();
+        let rows = sell_through(contender, change, rate, jobs).await?;
         figures.extend(rows.into_iter().map(|(row, value)| (format!("{title}: {row}"), value)));
     }
     Ok(figures)
 }
 
-async fn deploy(contender: &Contender, rate: f64, jobs: u32) -> Result<Vec<(&'static str, f64)>> {
+async fn sell_through(
+    contender: &Contender,
+    change: Change,
+    rate: f64,
+    jobs: u32,
+) -> Result<Vec<(&'static str, f64)>> {
     let mut fleet = contender.empty_fleet().await;
     fleet.add_coordinator(Contender::launch(&contender.cores.store)).await;
     for cores in contender.cores.nodes.chunks(NODE_CORES) {
@@ -49,11 +65,16 @@ async fn deploy(contender: &Contender, rate: f64, jobs: u32) -> Result<Vec<(&'st
     fleet.ready().await;
     let app = fleet.deploy(shop()).await;
     app.get_when_served("/desks/first/state").await;
+    let first = open_objects(&fleet).await.iter().position(|open| *open > 0.0);
+    let leaver = first.filter(|_| change == Change::Drain).map(|first| &fleet.nodes[first]);
+    let mut entries = fleet.addresses();
+    entries.retain(|entry| leaver.is_none_or(|leaver| leaver.address != *entry));
+    let app = App::new(&app.host, entries.clone());
 
     let mut buyers = OnSale::default();
     (buyers.events, buyers.event_skew, buyers.audit_every, buyers.hold_seconds) = (24, 0.6, 10, 120);
     let step = rate / f64::from(RAMP_SECONDS);
-    let options = Options::new(fleet.addresses(), vec![app.host.clone()], Pace::Rate(step));
+    let options = Options::new(entries, vec![app.host.clone()], Pace::Rate(step));
     let load = Load::start(Options { patience: Duration::from_secs(15), ..options }, buyers).await?;
     for second in 1..RAMP_SECONDS {
         load.run_until(Duration::from_secs(second.into())).await;
@@ -65,7 +86,10 @@ async fn deploy(contender: &Contender, rate: f64, jobs: u32) -> Result<Vec<(&'st
         let (open, busy) = (open_objects(&fleet).await, busiest_share(&fleet, JOB_TIME / 2).await);
         load.run_until(at).await;
         let began = Instant::now();
-        fleet.deploy(shop().again()).await;
+        match leaver {
+            Some(leaver) => leaver.terminate().await,
+            None => drop(fleet.deploy(shop().again()).await),
+        }
         (open, busy, began.elapsed())
     };
     let ((open, busy, took), desks) = tokio::join!(change, join_all((0..jobs).map(|job| work(&app, job))));
@@ -77,7 +101,8 @@ async fn deploy(contender: &Contender, rate: f64, jobs: u32) -> Result<Vec<(&'st
     let before = summary.during(seconds.start - MEASURED_SECONDS..seconds.start - 1);
     let during = summary.during(seconds);
     let mut rows = vec![
-        ("open objects", open),
+        ("open objects", open.iter().sum()),
+        ("open objects on its first node", first.map_or(0.0, |first| open[first])),
         ("busiest node, % of its cores", 100.0 * busy),
         ("it returned after s", took.as_secs_f64()),
         ("longest request before, ms", before.all().quantile_ms(1.0)),
@@ -96,11 +121,8 @@ async fn deploy(contender: &Contender, rate: f64, jobs: u32) -> Result<Vec<(&'st
     Ok(rows)
 }
 
-async fn open_objects(fleet: &Fleet) -> f64 {
-    join_all(fleet.nodes.iter().map(|node| fleet.metric(node, "leasehold_objects_granted")))
-        .await
-        .iter()
-        .sum()
+async fn open_objects(fleet: &Fleet) -> Vec<f64> {
+    join_all(fleet.nodes.iter().map(|node| fleet.metric(node, "leasehold_objects_granted"))).await
 }
 
 async fn busiest_share(fleet: &Fleet, time: Duration) -> f64 {

@@ -66,6 +66,8 @@ enum Measure {
     OneEvent,
     /// A shop with 10,000 open objects gets new code at 70% load, with and without work in flight (only when named)
     Deploy,
+    /// The same shop and the same work, while its busiest node is drained (only when named)
+    Drain,
     /// Many tenants at rising rates on one cluster, and then a node dies (only when named)
     Climb,
     /// Many tenants, with a chat on WebSockets (only when named)
@@ -104,7 +106,8 @@ impl Measure {
         match system {
             System::Leasehold(_) => true,
             System::Peer => {
-                self.app().is_none() && !matches!(self, Self::Opening | Self::OneEvent | Self::Deploy)
+                self.app().is_none()
+                    && !matches!(self, Self::Opening | Self::OneEvent | Self::Deploy | Self::Drain)
             }
             System::Floor => self.app().is_some_and(|app| app != App::Orders) && self != Self::Climb,
         }
@@ -191,7 +194,7 @@ impl Bench {
             let nodes = usize::from(self.nodes.first().copied().unwrap_or(3));
             let node_cores = match measure {
                 Measure::Opening => self.openings.node_cores.into(),
-                Measure::Deploy => nodes * deploy::NODE_CORES,
+                Measure::Deploy | Measure::Drain => nodes * deploy::NODE_CORES,
                 Measure::OneEvent => nodes * many_tenants::NODE_CORES,
                 _ => measure.app().map_or(6, |_| nodes * many_tenants::NODE_CORES),
             };
@@ -280,7 +283,8 @@ impl Bench {
                 Ok(figures)
             }
             Measure::OneEvent => self.event.measure(contender, rate).await,
-            Measure::Deploy => deploy::in_mid_sale(contender, rate).await,
+            Measure::Deploy => deploy::in_mid_sale(contender, deploy::Change::Deploy, rate).await,
+            Measure::Drain => deploy::in_mid_sale(contender, deploy::Change::Drain, rate).await,
             Measure::SlowStore => on_sale::with_slow_store(contender, rate).await,
             Measure::Tail => on_sale::tail(contender, rate).await,
             Measure::Failover => on_sale::failover(contender, rate).await,

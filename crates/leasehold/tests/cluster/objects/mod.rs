@@ -18,6 +18,7 @@ mod posted;
 mod processes;
 mod residence;
 mod sizes;
+mod stragglers;
 mod turns;
 mod undone;
 mod work;

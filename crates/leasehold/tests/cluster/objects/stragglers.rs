@@ -1,0 +1,292 @@
+//! Shards leave at once, and the objects that are at work serve on where they are.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::future::join_all;
+use leasehold_testbed::{Launch, Member, Reply, Signal};
+use tokio::time::{sleep, timeout};
+
+use super::{work::cuts, *};
+
+const DESKS: usize = 12;
+
+fn desks(version: u32) -> Script {
+    let script = Script::new("desks", include_str!("stragglers.js"))
+        .set("compatibility_date", json!("2026-12-01"))
+        .var("VERSION", version)
+        .object("DESKS", "Desk");
+    if version > 1 { script.again() } else { script }
+}
+
+/// The tenant is whole on one node.
+struct Office {
+    fleet: Fleet,
+}
+
+impl Office {
+    async fn with(nodes: usize) -> Self {
+        let fleet = Fleet::steady(1, vec![Launch::default(); nodes]).await;
+        fleet.deploy(desks(1)).await.get_when_served("/first/add").await;
+        Self { fleet }
+    }
+
+    fn through(&self, node: &Member) -> App {
+        App::new(&self.fleet.app("desks").host, vec![node.address])
+    }
+
+    /// The node that has the tenant's shards, which is none of the `earlier`.
+    async fn owner_after(&self, earlier: &[&Member]) -> &Member {
+        let app = self.through(self.other_than(earlier));
+        eventually("a node has opened an object", async || {
+            app.get_when_served("/first/state").await;
+            for node in self.fleet.nodes.iter().filter(|node| !is_among(node, earlier)) {
+                if self.fleet.metric(node, "leasehold_objects_granted").await > 0.0 {
+                    return Some(node);
+                }
+            }
+            None
+        })
+        .await
+    }
+
+    fn other_than(&self, nodes: &[&Member]) -> &Member {
+        self.fleet.nodes.iter().find(|node| !is_among(node, nodes)).unwrap()
+    }
+
+    /// Begins a drain, and returns once the node has no shard.
+    async fn empty(&self, node: &Member) {
+        node.process.signal(Signal::TERM);
+        let is_empty = async || (self.fleet.shards_of(node).await.unwrap_or(0) == 0).then_some(());
+        tokio::select! {
+            () = eventually("its shards have left", is_empty) => {}
+            () = node.process.ended() => {}
+        }
+    }
+
+    fn assert_nothing_was_cut(&self) {
+        for node in &self.fleet.nodes {
+            assert_eq!(cuts(node), 0);
+            assert!(!std::fs::read_to_string(&node.log).unwrap().contains("resetting an object process"));
+        }
+    }
+}
+
+fn is_among(node: &Member, nodes: &[&Member]) -> bool {
+    nodes.iter().any(|it| it.address == node.address)
+}
+
+/// Gives the life of the instance that has the job.
+async fn until_begun(app: &App, desk: &str) -> Value {
+    let has_begun = async || Some(call(app, format!("/{desk}/state")).await).filter(|it| it["begun"] == 1);
+    eventually("its job has begun", has_begun).await["life"].take()
+}
+
+async fn begin_payments(app: &App) -> Vec<Value> {
+    join_all((0..DESKS).map(async |desk| {
+        call(app, format!("/{desk}/payment")).await;
+        until_begun(app, &desk.to_string()).await
+    }))
+    .await
+}
+
+async fn confirm_payments(app: &App, lives: &[Value]) {
+    for (desk, life) in lives.iter().enumerate() {
+        assert_eq!(call(app, format!("/{desk}/confirm")).await["life"], *life);
+    }
+}
+
+async fn assert_all_paid(app: &App) {
+    for desk in 0..DESKS {
+        assert_eq!(call(app, format!("/{desk}/state")).await["paid"], 1);
+    }
+    assert_eq!(call(app, "/ledger/state").await["count"], DESKS);
+}
+
+/// No job can end before it is confirmed, which is after its shard has moved.
+#[tokio::test]
+async fn calls_payments_alarms_and_streams_outlast_the_move_of_their_shards() {
+    const JOBS: [&str; 5] = ["call", "payment", "ring", "stream", "fetch"];
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let app = office.through(office.other_than(&[leaver]));
+    let mut socket = app.websocket("/talker/socket").await;
+    call(&app, "/talker/payment").await;
+    let see_through = async {
+        let lives = join_all(JOBS.map(|job| until_begun(&app, job))).await;
+        office.empty(leaver).await;
+        assert_eq!(call(&app, "/first/add").await["count"], 2);
+        // An owner's last answers used to get 2 s.
+        sleep(Duration::from_millis(2500)).await;
+        for (job, life) in JOBS.iter().zip(lives) {
+            assert_eq!(call(&app, format!("/{job}/confirm")).await["life"], life, "{job}");
+        }
+        assert_eq!(exchange(&mut socket).await.unwrap()["count"], 1);
+    };
+    tokio::join!(join_all(JOBS.map(|job| call(&app, format!("/{job}/{job}")))), see_through);
+    leaver.process.ended().await;
+
+    for job in JOBS.iter().chain(&["talker"]) {
+        let state = call(&app, format!("/{job}/state")).await;
+        assert_eq!([&state["begun"], &state["paid"]], [1, 1], "{job}");
+    }
+    assert_eq!(exchange(&mut socket).await.unwrap()["count"], 2);
+    assert_eq!(call(&app, "/ledger/state").await["count"], JOBS.len() + 1);
+    office.assert_nothing_was_cut();
+}
+
+#[tokio::test]
+async fn an_heir_answers_though_the_old_owners_processes_stand_still() {
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let app = office.through(office.other_than(&[leaver]));
+    let lives = begin_payments(&app).await;
+    let runtimes = leaver.process.runtimes();
+    runtimes.iter().for_each(|runtime| runtime.pause());
+    office.empty(leaver).await;
+    assert_eq!(call(&app, "/new/add").await["count"], 1);
+    runtimes.iter().for_each(|runtime| runtime.resume());
+
+    confirm_payments(&app, &lives).await;
+    leaver.process.ended().await;
+    assert_all_paid(&app).await;
+    office.assert_nothing_was_cut();
+}
+
+#[tokio::test]
+async fn work_outlasts_a_second_move() {
+    let office = Office::with(3).await;
+    let first = office.owner_after(&[]).await;
+    let lives = begin_payments(&office.through(first)).await;
+    office.empty(first).await;
+    let second = office.owner_after(&[first]).await;
+    let app = office.through(office.other_than(&[first, second]));
+    join_all((0..DESKS).map(|desk| call(&app, format!("/{desk}/add")))).await;
+    office.empty(second).await;
+
+    confirm_payments(&app, &lives).await;
+    tokio::join!(first.process.ended(), second.process.ended());
+    assert_all_paid(&app).await;
+    for desk in 0..DESKS {
+        assert_eq!(call(&app, format!("/{desk}/state")).await["count"], 2);
+    }
+    office.assert_nothing_was_cut();
+}
+
+#[tokio::test]
+async fn a_deploy_waits_for_old_code_that_has_stayed_behind_a_move() {
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let heir = office.other_than(&[leaver]);
+    let app = office.through(heir);
+    let lives = begin_payments(&app).await;
+    office.empty(leaver).await;
+    let is_confirmed = Cell::new(false);
+    let deploy = async {
+        office.fleet.deploy(desks(2)).await;
+        assert!(is_confirmed.get(), "it returned while a call could reach the old code");
+        for desk in 0..DESKS {
+            assert_eq!(call(&app, format!("/{desk}/state")).await["version"], 2);
+        }
+    };
+    let confirm = async {
+        let is_new = async || (call(&app, "/first/state").await["version"] == 2).then_some(());
+        eventually("the heir has the new code", is_new).await;
+        sleep(Duration::from_millis(500)).await;
+        is_confirmed.set(true);
+        confirm_payments(&app, &lives).await;
+    };
+    tokio::join!(deploy, confirm);
+    leaver.process.ended().await;
+    assert_all_paid(&app).await;
+    office.assert_nothing_was_cut();
+}
+
+#[tokio::test]
+async fn hundreds_of_idle_objects_follow_their_shards_with_all_their_writes() {
+    const CARTS: usize = 300;
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let app = office.through(office.other_than(&[leaver]));
+    let add_all = async |step, count| {
+        let add = async |cart| assert_eq!(call(&app, format!("/{cart}/add")).await["count"], count);
+        futures::stream::iter((0..CARTS).step_by(step)).for_each_concurrent(16, add).await;
+    };
+    add_all(1, 1).await;
+    office.empty(leaver).await;
+    add_all(10, 2).await;
+    leaver.process.ended().await;
+    add_all(10, 3).await;
+    assert_eq!(call(&app, "/1/add").await["count"], 2);
+    office.assert_nothing_was_cut();
+}
+
+/// Stragglers are written to and read through `fault`, which is given their node and the heir, until each has a new instance.
+async fn count_through(fault: impl AsyncFnOnce(&Office, &Member, &Member)) {
+    let office = Office::with(3).await;
+    let leaver = office.owner_after(&[]).await;
+    let lives = begin_payments(&office.through(leaver)).await;
+    office.empty(leaver).await;
+    let heir = office.owner_after(&[leaver]).await;
+    // A stale answer is likeliest from the straggler's own node.
+    let apps = [office.other_than(&[leaver, heir]), leaver].map(|node| office.through(node));
+    let (answers, is_over) = (Cell::new(0), Cell::new(false));
+    let count = async |(desk, life): (usize, &Value)| {
+        let (confirmed, sent, has_new_life) = (Cell::new(0), Cell::new(0), Cell::new(false));
+        let client = async |app: &App, method| {
+            while !(is_over.get() && has_new_life.get()) {
+                let (least, was_replaced) =
+                    (confirmed.get() + u64::from(method == "add"), has_new_life.get());
+                sent.set(sent.get() + u64::from(method == "add"));
+                let reply =
+                    Reply::try_to(app.request(Default::default(), &format!("/{desk}/{method}"))).await;
+                if let Some(state) = reply.ok().filter(|it| it.status.is_success()).map(|it| it.json()) {
+                    let count = state["count"].as_u64().unwrap();
+                    assert!((least..=sent.get()).contains(&count), "{method} gave {count}, and not {least}");
+                    assert!(!was_replaced || state["life"] != *life, "an old instance answered");
+                    confirmed.set(confirmed.get().max(count));
+                    has_new_life.set(has_new_life.get() || state["life"] != *life);
+                    answers.set(answers.get() + 1);
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::join!(client(&apps[0], "add"), client(&apps[1], "state"));
+        let last = apps[0].get_when_served(&format!("/{desk}/state")).await.json();
+        assert!(last["count"].as_u64() >= Some(confirmed.get()), "a write was lost: {last}");
+    };
+    let strike = async {
+        eventually("stragglers answer", async || (answers.get() > 6 * DESKS).then_some(())).await;
+        fault(&office, leaver, heir).await;
+        is_over.set(true);
+    };
+    let all = async { tokio::join!(join_all(lives.iter().enumerate().map(count)), strike) };
+    timeout(Duration::from_secs(90), all).await.expect("some object never came back");
+}
+
+async fn pause_until_expired(office: &Office, node: &Member) {
+    node.process.pause();
+    eventually("it is expired", async || (office.fleet.expiries() > 0).then_some(())).await;
+    // Others serve meanwhile.
+    sleep(Duration::from_secs(2)).await;
+    node.process.resume();
+}
+
+#[tokio::test]
+async fn no_write_is_lost_when_a_stragglers_node_dies() {
+    count_through(async |_, leaver, _| leaver.kill()).await;
+}
+
+#[tokio::test]
+async fn no_write_is_lost_when_a_stragglers_heir_dies() {
+    count_through(async |_, _, heir| heir.kill()).await;
+}
+
+#[tokio::test]
+async fn no_answer_is_stale_when_a_stragglers_node_is_paused() {
+    count_through(async |office, leaver, _| pause_until_expired(office, leaver).await).await;
+}
+
+#[tokio::test]
+async fn no_answer_is_stale_when_a_stragglers_heir_is_paused() {
+    count_through(async |office, _, heir| pause_until_expired(office, heir).await).await;
+}
