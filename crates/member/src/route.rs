@@ -175,22 +175,22 @@ impl Member {
     ///
     /// Dialling a silent owner may outlast its failover, so `reach` is dropped then, and the heir can
     /// have the call. It must have sent nothing while it is pending, or if it gives `None`.
-    pub async fn dial<T, E>(
+    pub fn dial<T, E>(
         &self,
         shard: ShardId,
         epoch: Epoch,
         reach: impl Future<Output = Option<T>>,
-    ) -> Result<T, Miss<E>> {
-        self.reach_until(|view| view.has_ended(shard, epoch), reach).await
+    ) -> impl Future<Output = Result<T, Miss<E>>> {
+        self.reach_until(move |view| view.has_ended(shard, epoch), reach)
     }
 
     /// The same for an attempt of [`Self::with_object`].
-    pub async fn dial_at<T, E>(
+    pub fn dial_at<T, E>(
         &self,
         venue: Venue,
         reach: impl Future<Output = Option<T>>,
-    ) -> Result<T, Miss<E>> {
-        self.reach_until(|view| view.is_over(venue), reach).await
+    ) -> impl Future<Output = Result<T, Miss<E>>> {
+        self.reach_until(move |view| view.is_over(venue), reach)
     }
 
     async fn reach_until<T, E>(

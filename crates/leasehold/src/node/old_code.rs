@@ -83,7 +83,8 @@ pub fn peer_router(member: Member, objects: Objects) -> Router {
         objects.until_old_code_is_closed(tenant).await;
         let storage = member.storage().borrow().clone();
         let earlier = OptionFuture::from(storage.as_ref().map(|it| it.nodes_with_stragglers(&groups))).await;
-        let (earlier, mut others) = (earlier.unwrap_or_default(), owners_of(&member, &groups));
+        let (earlier, mut others) =
+            (earlier.and_then(Result::ok).unwrap_or_default(), owners_of(&member, &groups));
         let nodes = member.nodes().into_iter().filter(|node| earlier.contains(&node.incarnation));
         others.extend(nodes.map(|node| node.address.clone()));
         Json(others)
