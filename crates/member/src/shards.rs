@@ -14,7 +14,7 @@ use leasehold_control::{
     watch::{until, update},
     wire::{Defect, Handover, Intent, Request},
 };
-use leasehold_model::{Epoch, Format, GroupId, Incarnation, ShardId, Tick};
+use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation, ShardId, Tick};
 use leasehold_storage::{Assignment, Deposed, Estate, Heir, Owners, Storage};
 use leasehold_timing::steps::step;
 
@@ -35,6 +35,11 @@ impl Owners for MapOwners {
         let holding = self.0.holdings.get(shard);
         let node = holding.owner.filter(|node| self.is_live(*node))?;
         Some(Heir { node, address: self.0.nodes[&node].address.clone(), epoch: holding.epoch })
+    }
+
+    fn next_of(&self, shard: ShardId) -> Option<(Incarnation, Address)> {
+        let heir = self.0.holdings.get(shard).heir?;
+        Some((heir, self.0.nodes.get(&heir)?.address.clone()))
     }
 
     fn is_live(&self, node: Incarnation) -> bool {
@@ -228,6 +233,9 @@ impl Recall<'_> {
         let (Self { shared, node, storage, workload, .. }, view) = (self, self.view());
         let held = recalled(&view, *node);
         let shards = Vec::from_iter(held.iter().map(|(shard, _)| *shard));
+        if !is_urgent(&view, *node) {
+            storage.prepare_release();
+        }
         let warming =
             join(shared.env.sleep(warm_up(shared, &shards)), workload.until_warm(heirs_of(&view.map, *node)));
         tokio::select! {

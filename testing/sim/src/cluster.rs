@@ -228,6 +228,7 @@ impl Cluster {
             history: self.history.clone(),
             dawdling: self.shape.dawdling,
             running: Arc::default(),
+            stragglers: Arc::default(),
             env,
         };
         let (member, gauge) = (host.member.clone(), Gauge::new(self.sim.clone()));
@@ -350,7 +351,7 @@ impl Cluster {
         self.sim.kill(process);
     }
 
-    fn host(&self, node: ProcessId) -> Host {
+    pub(crate) fn host(&self, node: ProcessId) -> Host {
         let Role::Node(host) = self.processes.lock()[&node].role.clone() else { panic!("not a node") };
         host
     }
@@ -407,15 +408,32 @@ impl Cluster {
     }
 
     async fn attempt(&self, via: ProcessId, owner: Owner, object: usize, call: Call) -> Outcome {
-        let (to, epoch) = match owner {
-            Owner::Local(storage) => return self.host(via).call(storage, object, call).await,
-            Owner::Remote { address, epoch } => (process_at(&address), epoch),
+        let (entry, shard) = (self.host(via), self.objects[object].0);
+        let outcome = match owner {
+            _ if entry.straggler(object).is_some() => entry.call_straggler(object, call).await,
+            Owner::Local(storage) => entry.call(storage, object, call).await,
+            Owner::Remote { address, epoch } => {
+                let host = self.host(process_at(&address));
+                let handler =
+                    async move { host.call(host.member.hosting(shard, epoch).await?, object, call).await };
+                self.send(via, process_at(&address), handler).await
+            }
         };
-        let (host, shard) = (self.host(to), self.objects[object].0);
-        let handler = async move { host.call(host.member.hosting(shard, epoch).await?, object, call).await };
+        let Err(Miss::Failed(Failed::At(node))) = outcome else { return outcome };
+        let node = entry.member.nodes().into_iter().find(|it| it.incarnation == node).ok_or(Miss::NotSent)?;
+        let (to, host) = (process_at(&node.address), self.host(process_at(&node.address)));
+        self.send(via, to, async move { host.call_straggler(object, call).await }).await
+    }
+
+    async fn send(
+        &self,
+        via: ProcessId,
+        to: ProcessId,
+        handler: impl Future<Output = Outcome> + Send + 'static,
+    ) -> Outcome {
         self.network.call(via, to, handler).await.unwrap_or_else(|error| match error {
             CallError::NotSent(_) => Err(Miss::NotSent),
-            CallError::OutcomeUnknown(_) => Err(Miss::Failed(Failed)),
+            CallError::OutcomeUnknown(_) => Err(Miss::Failed(Failed::MayHaveRun)),
         })
     }
 }

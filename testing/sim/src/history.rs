@@ -34,6 +34,8 @@ pub struct History {
     deployed: Mutex<Option<TenantId>>,
     /// While the store hides files, a call may be told of damage. It must pass when the lie does.
     damage_excused_until: Mutex<Duration>,
+    /// How many stragglers have been dropped, which only a fault excuses.
+    pub dropped: Mutex<u64>,
 }
 
 impl History {
@@ -43,6 +45,7 @@ impl History {
             causes: Mutex::default(),
             deployed: Mutex::default(),
             damage_excused_until: Mutex::default(),
+            dropped: Mutex::default(),
         }
     }
 

@@ -2,13 +2,13 @@
 //!
 //! It does all that the real one may: it commits without waiting, stages large commits, evicts
 //! objects at will, takes its time to give an object back, and lets objects tell each other of unsaved
-//! commits. Each instance is a process of its own.
+//! commits. Most instances run on for some seconds after their shard has left. Each instance is a process of its own.
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use leasehold_member::{Member, Miss, Owner};
-use leasehold_model::{Env, Epoch, Kind, ObjectKey, ShardId};
+use leasehold_model::{Env, Epoch, Incarnation, Kind, ObjectKey, ShardId};
 use leasehold_storage::{Change, CommitError, Deposed, OpenError, OpenObject, PAGE_BYTES, Storage, Unsaved};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -42,9 +42,12 @@ pub struct Answer {
     pub has_alarm: bool,
 }
 
-/// The call may have run.
 #[derive(Debug)]
-pub struct Failed;
+pub enum Failed {
+    MayHaveRun,
+    /// It didn't, since its object is a straggler there.
+    At(Incarnation),
+}
 
 pub type Outcome = Result<Answer, Miss<Failed>>;
 type Delivery = (Call, Option<Rumour>, oneshot::Sender<Outcome>);
@@ -69,35 +72,39 @@ pub struct Host {
     /// How many calls in a thousand dawdle before they run.
     pub dawdling: u64,
     pub running: Arc<Mutex<BTreeMap<(usize, Epoch), Inbox>>>,
+    pub stragglers: Arc<Mutex<BTreeMap<usize, Inbox>>>,
 }
 
 impl Host {
     pub async fn call(&self, storage: Storage, object: usize, call: Call) -> Outcome {
-        let outcome = self.deliver(storage, object, call, None);
-        // A call that was still in the inbox when the object closed never ran.
-        outcome.await.unwrap_or(Err(Miss::NotHere { epoch: Epoch::default() }))
+        deliver(Some(self.inbox(storage, object)), call, None).await
     }
 
-    fn deliver(
-        &self,
-        storage: Storage,
-        object: usize,
-        call: Call,
-        rumour: Option<Rumour>,
-    ) -> oneshot::Receiver<Outcome> {
-        let (reply, outcome) = oneshot::channel();
-        {
-            let mut running = self.running.lock();
-            running.retain(|_, inbox| !inbox.is_closed());
-            let epoch = self.member.epoch(self.objects[object].0);
-            let inbox = running.entry((object, epoch)).or_insert_with(|| {
-                let (inbox, calls) = mpsc::unbounded_channel();
-                self.env.spawn(self.clone().run_object(storage, object, calls));
-                inbox
-            });
-            drop(inbox.send((call, rumour, reply)));
+    pub async fn call_straggler(&self, object: usize, call: Call) -> Outcome {
+        deliver(self.straggler(object), call, None).await
+    }
+
+    pub fn straggler(&self, object: usize) -> Option<Inbox> {
+        self.stragglers.lock().get(&object).filter(|inbox| !inbox.is_closed()).cloned()
+    }
+
+    /// Takes an object from its holder, as an import does, and leaves it as it is.
+    pub async fn ask_back(self, object: usize) {
+        if let (Some((_, storage)), (shard, key)) = (self.member.incarnation(), self.objects[object]) {
+            drop(storage.open_to_replace(shard, key).await);
         }
-        outcome
+    }
+
+    fn inbox(&self, storage: Storage, object: usize) -> Inbox {
+        let mut running = self.running.lock();
+        running.retain(|_, inbox| !inbox.is_closed());
+        let epoch = self.member.epoch(self.objects[object].0);
+        let start = || {
+            let (inbox, calls) = mpsc::unbounded_channel();
+            self.env.spawn(self.clone().run_object(storage, object, inbox.clone(), calls));
+            inbox
+        };
+        self.straggler(object).unwrap_or_else(|| running.entry((object, epoch)).or_insert_with(start).clone())
     }
 
     async fn tell(
@@ -108,9 +115,12 @@ impl Host {
     ) {
         let Ok(unsaved) = ahead.await else { return };
         let hearer = self.dice.within(0..self.objects.len() as u64) as usize;
-        let Some(Owner::Local(storage)) = self.member.owner(self.objects[hearer].0) else { return };
+        let inbox = match self.member.owner(self.objects[hearer].0) {
+            Some(Owner::Local(storage)) => Some(self.inbox(storage, hearer)),
+            _ => self.straggler(hearer),
+        };
         let call = self.dice.pick(&[Call::Read, Call::Append(write)]);
-        self.deliver(storage, hearer, call, Some(Rumour { lists, unsaved, write }));
+        drop(deliver(inbox, call, Some(Rumour { lists, unsaved, write })));
     }
 
     pub async fn ring_alarms(self) {
@@ -130,10 +140,19 @@ impl Host {
         }
     }
 
-    async fn run_object(self, storage: Storage, number: usize, mut calls: mpsc::UnboundedReceiver<Delivery>) {
+    async fn run_object(
+        self,
+        storage: Storage,
+        number: usize,
+        inbox: Inbox,
+        mut calls: mpsc::UnboundedReceiver<Delivery>,
+    ) {
         let (shard, key) = self.objects[number];
         let open = async {
             let object = storage.open(shard, key).await?;
+            if self.dice.per_mille(800) {
+                object.allow_straggling();
+            }
             Ok((object.read_files().await?.remove(FILE).unwrap_or_default(), object))
         };
         let (mut file, object) = match open.await {
@@ -143,14 +162,28 @@ impl Host {
                 // A caller that is turned away tries again at once.
                 return self.env.sleep(Duration::from_millis(100)).await;
             }
+            Err(OpenError::At(node)) => {
+                calls.close();
+                while let Some((_, _, reply)) = calls.recv().await {
+                    drop(reply.send(Err(Miss::Failed(Failed::At(node)))));
+                }
+                return;
+            }
             Err(_) => return,
         };
         let mut wanted_back = pin!(object.wanted_back());
-        let (mut answers, process, mut heard) = (Vec::new(), storage.gate().joint(), Lists::default());
+        let mut straggled = pin!(async {
+            object.left_behind().await;
+            self.stragglers.lock().insert(number, inbox);
+            self.env.sleep(self.dice.millis(self.dice.pick(&[0..200, 0..6000, 0..6000]))).await;
+        });
+        let (mut answers, mut process, mut heard) = (Vec::new(), storage.gate().joint(), Lists::default());
+        process.enter(&object.gate());
         loop {
             let (call, rumour, reply) = tokio::select! {
                 biased;
                 () = &mut wanted_back => break,
+                () = &mut straggled => break,
                 Some(next) = calls.recv() => next,
                 () = self.env.sleep(Duration::from_millis(800)) => break,
             };
@@ -159,7 +192,15 @@ impl Host {
             }
             let mut told = if let Call::Tell(write) = call { Some(write) } else { None };
             if let Some(Rumour { lists, unsaved, write }) = rumour {
-                if let Some(unsaved) = unsaved.filter(|unsaved| !process.hear(unsaved))
+                let mut next_process =
+                    (object.is_straggler() && self.dice.per_mille(300)).then(|| storage.gate().joint());
+                // It goes on in another process, which has heard first.
+                if let Some(next) =
+                    next_process.take_if(|next| unsaved.as_ref().is_some_and(|it| next.hear(it)))
+                {
+                    next.enter(&object.gate());
+                    process = next;
+                } else if let Some(unsaved) = unsaved.filter(|unsaved| !process.hear(unsaved))
                     && unsaved.pass().await.is_err()
                 {
                     continue;
@@ -168,33 +209,40 @@ impl Host {
                 heard.extend(lists);
                 told = self.dice.per_mille(600).then_some(write);
             }
+            // A change to the catalog doesn't wait for a node that has no lease and no shard of its tenant.
+            if object.is_straggler() && self.member.check_up_to_date(|| None).await.is_err() {
+                continue;
+            }
             let (floor, is_outdated) =
                 (self.history.floor(number), self.history.is_outdated(&self.member.catalog()));
             match self.execute(&object, &mut file, call) {
                 Ok(()) => {}
                 Err(CommitError::Deposed) => {
-                    drop(reply.send(Err(Miss::Failed(Failed))));
+                    drop(reply.send(Err(Miss::Failed(Failed::MayHaveRun))));
                     break;
                 }
                 Err(error) => panic!("{error}"),
             }
-            let (passed, list, history) =
-                (process.pass(Some(&object.gate())), entries(&file), self.history.clone());
+            process.include(&object.gate());
+            // Some output is not known to be one object's. Only for a straggler does that ask whether its shard is still held.
+            let gate = Some(object.gate()).filter(|_| !(object.is_straggler() && self.dice.per_mille(300)));
+            let (passed, list, history) = (process.pass(gate.as_ref()), entries(&file), self.history.clone());
             if let Some(write) = told {
                 let lists = heard.clone().into_iter().chain([(number, list.clone())]).collect();
-                let ahead = process.pass_ahead(Some(&object.gate()));
+                let ahead = process.pass_ahead(gate.as_ref());
                 self.env.spawn(self.clone().tell(lists, write + NEXT_HEARER, ahead));
             }
             let answer = Answer { has_alarm: object.alarm().is_some() };
-            let (storage, heard) = (storage.clone(), heard.clone());
+            let (storage, heard, left_behind) = (storage.clone(), heard.clone(), object.left_behind());
             answers.push(self.env.task(async move {
                 let passed = passed.await.map(|()| history.answered(number, floor, &list));
                 passed.iter().for_each(|()| history.shown(&heard));
                 assert!(passed.is_err() || !is_outdated, "old code: object {number} answered after a deploy");
                 // While its node stands, only a release closes a gate, and that must refuse commits too.
-                let was_let_go = passed.is_err() && !storage.is_deposed();
+                let was_let_go =
+                    passed.is_err() && !storage.is_deposed() && left_behind.now_or_never().is_none();
                 assert!(!was_let_go || call == Call::Read, "object {number} committed after its release");
-                drop(reply.send(passed.map(|()| answer).map_err(|_| Miss::Failed(Failed))));
+                drop(reply.send(passed.map(|()| answer).map_err(|_| Miss::Failed(Failed::MayHaveRun))));
             }));
             if self.dice.per_mille(20) {
                 break;
@@ -204,6 +252,7 @@ impl Host {
         for answer in answers {
             answer.await;
         }
+        *self.history.dropped.lock() += u64::from(object.is_dropped());
     }
 
     fn execute(&self, object: &OpenObject, file: &mut Vec<u8>, call: Call) -> Result<(), CommitError> {
@@ -224,6 +273,13 @@ impl Host {
         }
         object.commit(change)
     }
+}
+
+fn deliver(inbox: Option<Inbox>, call: Call, rumour: Option<Rumour>) -> impl Future<Output = Outcome> {
+    let (reply, outcome) = oneshot::channel();
+    drop(inbox.map(|inbox| inbox.send((call, rumour, reply))));
+    // A call that was still in the inbox when the object closed never ran.
+    outcome.map(|outcome| outcome.unwrap_or(Err(Miss::NotHere { epoch: Epoch::default() })))
 }
 
 fn entries(file: &[u8]) -> Vec<u64> {

@@ -11,7 +11,7 @@
 //! | `host` | The object host and its workerd |
 //! | `clients`, `history` | Callers, and the check of all that they are told |
 //! | `faults`, `scribes`, `seeded` | Bad luck, and the run: safety throughout, then convergence |
-//! | `scenes` | In runs of their own: bad luck that chance would seldom put together |
+//! | `scenes`, `moves` | In runs of their own: bad luck that chance would seldom put together |
 //! | `wound_back` | In runs of its own: an operator who puts back an old copy of the control files |
 //! | `handover` | In runs of its own: one workerd, as its objects leave it |
 
@@ -27,6 +27,7 @@ mod history;
 mod host;
 mod lies;
 mod machine;
+mod moves;
 mod network;
 mod scenes;
 mod scribes;
@@ -49,7 +50,7 @@ pub use swaps::StandIn;
 pub use wound_back::run_wound_back;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 47] = [
+pub const FLAWS: [(&str, &str); 58] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -64,6 +65,17 @@ pub const FLAWS: [(&str, &str); 47] = [
     ("output-after-release", "an object answers after its shard was released"),
     ("commit-after-release", "an object commits after its shard was released"),
     ("shared-pack-deleted", "an owner deletes a pack that other shards still use"),
+    ("reads-on-own-lease", "a straggler's read doesn't ask its shard's owner"),
+    ("passes-on-receipt", "a straggler answers once the heir has its commits, before they are saved"),
+    ("takes-after-dropping", "an heir logs the commits of a straggler that it has dropped"),
+    ("takes-after-release", "an heir takes a straggler's commits after its own release"),
+    ("list-outlives-seal", "a dead heir's estate lists the stragglers that it was given"),
+    ("one-put-shortcut", "a straggler's output goes ahead to a neighbour, which is on another log"),
+    ("straggler-hears", "a straggler's process hears of commits that are unsaved in its node's log"),
+    ("straggler-joins-hearsay", "a straggler commits at once in a process that had heard of such commits"),
+    ("process-asks-no-heir", "a process's own output doesn't wait for its stragglers' owners"),
+    ("heir-ignores-list", "an heir opens objects that still run on the old owner"),
+    ("second-move-forgets", "an heir's release doesn't list the stragglers that it was given"),
     ("release-forgets", "a released shard is missing from its dead owner's estate"),
     ("unread-block-is-empty", "an index block that is not in memory is taken for empty"),
     ("missing-sheet-is-empty", "a sheet that is not found is taken to list no objects"),

@@ -6,7 +6,8 @@ use std::{sync::Arc, time::Duration};
 use leasehold_storage::Options;
 
 use crate::{
-    Clients, Cluster, CutKind, Lie, Report, Shape, Side, Sim, Violation, faults::LONGEST, seeded::converge,
+    Clients, Cluster, CutKind, Lie, Report, Shape, Side, Sim, Violation, faults::LONGEST, moves,
+    seeded::converge,
 };
 
 /// Long enough for a failover.
@@ -32,6 +33,14 @@ pub enum Scene {
     SharedLogsSealed,
     /// An owner loses all but its scribes, the store last, and writes on
     OnlyScribesLeft,
+    /// Shards move twice while their stragglers run. There is no fault, so none may be dropped
+    TwoMoves,
+    /// A move is followed by a few blows to the old owner and the heir
+    StruckMove,
+    /// An heir drops stragglers that don't hear of it, changes their objects, and dies
+    DroppedUnheard,
+    /// An old owner loses the store, while its own objects call its stragglers
+    StragglersWithoutStore,
 }
 
 impl Scene {
@@ -46,6 +55,14 @@ impl Scene {
             "no-second-mark" => Some(Self::SealOverwritten),
             "any-log-counts" => Some(Self::SharedLogsSealed),
             "scribes-unsealed" => Some(Self::OnlyScribesLeft),
+            "heir-ignores-list" | "second-move-forgets" | "takes-after-release" => Some(Self::TwoMoves),
+            "reads-on-own-lease"
+            | "passes-on-receipt"
+            | "takes-after-dropping"
+            | "one-put-shortcut"
+            | "process-asks-no-heir" => Some(Self::StruckMove),
+            "straggler-hears" | "straggler-joins-hearsay" => Some(Self::StragglersWithoutStore),
+            "list-outlives-seal" => Some(Self::DroppedUnheard),
             _ => None,
         }
     }
@@ -54,12 +71,22 @@ impl Scene {
         Sim::run(seed, async move |sim: Sim| {
             let cluster = Cluster::start(sim.clone(), self.shape()).await;
             // An unsaved write would hold the island's reads up, so there the writes begin later.
-            let writes = if matches!(self, Self::LeaderOnIsland) { 0 } else { 600 };
+            let writes = match self {
+                Self::LeaderOnIsland => 0,
+                Self::StruckMove => sim.dice.pick(&[100, 600]),
+                _ => 600,
+            };
             let clients = Clients::start(&cluster, 60, writes);
+            if matches!(self, Self::TwoMoves | Self::StruckMove | Self::StragglersWithoutStore) {
+                clients.spread_writes();
+            }
             sim.sleep(sim.dice.millis(5000..7000)).await;
             self.strike(&cluster).await;
             sim.sleep(LONGEST).await;
             clients.stop();
+            if matches!(self, Self::TwoMoves) {
+                assert_eq!(*cluster.history.dropped.lock(), 0, "stragglers were dropped with no fault");
+            }
             let terms = converge(&cluster, &[0]).await;
             Report::of(&cluster, 1, terms)
         })
@@ -76,6 +103,9 @@ impl Scene {
             Self::StrayDenials | Self::LeaderOnIsland | Self::SealOverwritten => usual,
             Self::SharedLogsSealed | Self::OnlyScribesLeft => {
                 Shape { nodes: 6, objects: 12, storage, ..usual }
+            }
+            Self::TwoMoves | Self::StruckMove | Self::DroppedUnheard | Self::StragglersWithoutStore => {
+                Shape { nodes: 2, objects: 12, ..usual }
             }
             Self::ScribesSettledFirst => {
                 Shape { nodes: 6, storage, sweep_every: Duration::from_millis(500), ..usual }
@@ -95,6 +125,10 @@ impl Scene {
             others
         };
         match self {
+            Self::TwoMoves => moves::twice(cluster).await,
+            Self::StruckMove => moves::under_blows(cluster).await,
+            Self::DroppedUnheard => moves::drop_and_die(cluster).await,
+            Self::StragglersWithoutStore => moves::without_store(cluster).await,
             Self::SlowSeals => {
                 slow_seals(sim.dice.millis(600..900));
                 for peers in [Side::Nodes, Side::Coordinators] {

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use leasehold_model::{Epoch, Incarnation, ObjectKey, ShardId};
 
-use super::{Checksum, Decoded, Framed, Manifest, frame, wire_struct};
+use super::{Checksum, Decoded, Epochs, Framed, Manifest, frame, wire_struct};
 
 /// The stragglers that one release left of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +38,15 @@ pub struct Bequest {
 }
 
 wire_struct!(Bequest { manifest, parties });
+
+impl Bequest {
+    /// The same for other epochs, or fewer shards.
+    pub fn narrowed(&self, epochs: Epochs) -> Self {
+        let parties =
+            self.parties.iter().filter(|party| epochs.contains_key(&party.id.shard)).cloned().collect();
+        Self { manifest: self.manifest.narrowed(epochs), parties }
+    }
+}
 
 /// With no parties it is stored as a plain manifest, which every release reads.
 impl Framed for Bequest {

@@ -42,6 +42,25 @@ fn manifest() -> Manifest {
     }
 }
 
+fn bequest() -> Bequest {
+    let (id, members) =
+        (PartyId { shard: ShardId(70_000), since: Epoch(1) }, vec![(entry().place.1, Checksum([4; 8]))]);
+    Bequest {
+        manifest: manifest(),
+        parties: vec![ListedParty { id, node: Incarnation([7; 8]), taken: 300, members }],
+    }
+}
+
+fn round() -> crate::node::stragglers::message::Errand {
+    use crate::node::stragglers::message::*;
+
+    let Entry { place: (_, key), step, .. } = entry();
+    let deeds =
+        [Deed::Commit { key, step, patch: patch(), bytes: 600 }, Deed::Back { key }].map(Arc::new).into();
+    let reports = vec![Report { party: bequest().parties[0].id, epoch: Epoch(3), first: 300, deeds }];
+    Errand::Round { to: Incarnation([5; 8]), from: Incarnation([7; 8]), reports }
+}
+
 fn sheet() -> Sheet {
     let (shard, key) = entry().place;
     let staged = Entry {
@@ -93,6 +112,7 @@ fn version_1_files_are_still_read() {
     matches_golden("sheet.v1", sheet());
     matches_golden("alarms.v1", alarm_block());
     matches_golden("estate.v1", manifest());
+    matches_golden("bequest.v1", bequest());
     matches_golden("checkpoint.v1", checkpoint());
     matches_golden("segment.v1", segment());
     matches_golden("log-end.v1", LogEnd(Slot(900)));
@@ -102,6 +122,14 @@ fn version_1_files_are_still_read() {
         "earlier-sources.v1",
         EarlierSources(vec![(ShardId(3), None), (ShardId(4), Some(earlier))]),
     );
+}
+
+#[test]
+fn an_estate_is_read_with_or_without_its_stragglers() {
+    assert_eq!(Manifest::from_frame(&bequest().to_frame()), Ok(manifest()));
+    let plain = Bequest { parties: Vec::new(), ..bequest() };
+    assert_eq!(plain.to_frame(), manifest().to_frame());
+    assert_eq!(Bequest::from_frame(&plain.to_frame()), Ok(plain));
 }
 
 #[test]
@@ -185,6 +213,8 @@ proptest! {
             summary.find(&entry().place);
         }
         fuzz(manifest(), &edits);
+        fuzz(bequest(), &edits);
+        fuzz(round(), &edits);
         fuzz(checkpoint(), &edits);
         fuzz(segment(), &edits);
         if let Some(decoded) = fuzz(patch(), &edits) {

@@ -55,6 +55,19 @@ impl StorageNode {
         frozen.await.expect("the node keeps the request until it is met")
     }
 
+    /// For a release, which can't wait for the three puts with which an earlier fold ends. The fold is a task of its own, since
+    /// it must not be left half done.
+    pub(super) async fn fold_through(self: &Arc<Self>, batch: Slot) {
+        let node = self.clone();
+        self.spawn(async move {
+            let _folding = node.folding.lock().await;
+            if node.backlog.borrow().folded_through <= batch {
+                node.fold_tail().await;
+            }
+        });
+        self.backlog_until(|backlog| backlog.folded_through > batch).await;
+    }
+
     async fn fold_tail(self: &Arc<Self>) -> Backlog {
         let (frozen, at) = self.freeze().await;
         let mut layer = None;
@@ -122,7 +135,10 @@ pub async fn fold(node: Arc<StorageNode>) {
         }
         intervals = 0;
         let waiters = std::mem::take(&mut *node.compaction.checkpoint_wanted.lock());
-        let mut checkpoint = node.checkpoint(node.fold_tail().await);
+        let mut checkpoint = {
+            let _folding = node.folding.lock().await;
+            node.checkpoint(node.fold_tail().await)
+        };
         let summary;
         (summary, checkpoint) = env
             .offload(move || {

@@ -14,13 +14,18 @@ use std::{
     sync::Arc,
 };
 
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join_all},
+};
 use leasehold_bucket::Backoff;
 use leasehold_model::{Epoch, ShardId, flaw};
+use tokio::sync::oneshot;
 
 use super::{
     StorageNode,
     grants::{GrantTable, Phase, Shard},
+    stragglers::away::Noted,
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
@@ -63,10 +68,27 @@ impl StorageNode {
         };
         let unsaved = Some(descent).filter(|it| *it != *self.saved_descent.lock());
         let note = Assigned { epochs: shards.clone(), source: source.clone().map(|EstateId(id)| id) };
-        let noting = self.save_note(&id, note, unsaved).shared();
-        let adopt = |shards| self.clone().adopt_from(source.clone(), shards, noting.clone());
-        let adopting = async { join_all(adopt(shards).await.into_iter().map(adopt)).await };
-        futures::join!(noting.clone(), adopting);
+        let (saved, noted) = oneshot::channel();
+        // Its sender is dropped only with the node.
+        let noted = async {
+            if noted.await.is_err() {
+                std::future::pending().await
+            }
+        }
+        .boxed()
+        .shared();
+        let noting = self.save_note(&id, note, unsaved).map(|()| saved.send(()));
+        let adopt = |shards| self.clone().adopt_from(source.clone(), shards, noted.clone());
+        let adopting = async {
+            let foreseen = OptionFuture::from(
+                source.as_ref().map(|it| self.env.timeout(SLOW_ADOPTION, self.foreseen(&it.0, &shards))),
+            );
+            match foreseen.await {
+                Some(Ok(Some(bequest))) => self.take_in(bequest, noted.clone()).await,
+                _ => drop(join_all(adopt(shards.clone()).await.into_iter().map(adopt)).await),
+            }
+        };
+        _ = futures::join!(noting, adopting);
     }
 
     /// A leader passes over a trace whose descent it can't find. So until that has its own file, it also follows the note,
@@ -85,7 +107,7 @@ impl StorageNode {
         self: Arc<Self>,
         source: Option<EstateId>,
         mut shards: Epochs,
-        noted: impl Future<Output = ()> + Clone,
+        noted: Noted,
     ) -> Vec<Epochs> {
         let mut backoff = Backoff::new(FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY);
         while !shards.is_empty() {
@@ -138,7 +160,7 @@ impl StorageNode {
                 part.losses.extend(bars);
                 let parties =
                     parties.extract_if(.., |party| part.epochs.contains_key(&party.id.shard)).collect();
-                self.take_in(part, parties).await;
+                self.take_in(Bequest { manifest: part, parties }, noted.clone()).await;
             }
             shards = pending;
             self.env.sleep(if is_outage { pause.min(ADOPTION_RETRY_IN_OUTAGE) } else { pause }).await;
@@ -160,7 +182,7 @@ impl StorageNode {
         (by_buckets.len() > 1).then(|| by_buckets.into_values().collect())
     }
 
-    async fn take_in(self: &Arc<Self>, estate: Manifest, mut parties: Vec<ListedParty>) {
+    async fn take_in(self: &Arc<Self>, Bequest { manifest: estate, mut parties }: Bequest, noted: Noted) {
         estate.layers.iter().for_each(|layer| self.pins.lock().watch(&layer.pack.id));
         // Queued under the lock, so that it can't follow the shard's release or discard.
         let queued = self.grants.update(|grants| {
@@ -171,12 +193,15 @@ impl StorageNode {
             let slot = (!shards.is_empty()).then(|| self.outbox.push(record, 0))?;
             // Their commits need not wait for the adoption to be saved, since they follow it in the log.
             parties.retain(|party| shards.contains_key(&party.id.shard) && !flaw("heir-ignores-list"));
-            parties.into_iter().for_each(|party| grants.away.insert(party, slot, self.env.now()));
+            parties
+                .into_iter()
+                .for_each(|party| grants.away.insert(party, (slot, noted.clone()), self.env.now()));
             Some((slot, shards))
         });
         let Some((slot, shards)) = queued else { return };
         self.grants.away_listed.notify_one();
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
+        noted.await;
         leasehold_timing::steps::adopted(shards.keys().copied());
         self.grants.update(|grants| {
             for (shard, epoch) in shards {
@@ -191,7 +216,7 @@ impl StorageNode {
         join_all(estate.layers.into_iter().map(|layer| self.take_alarms_of(layer.pack))).await;
     }
 
-    pub(super) async fn release(&self, shards: &[ShardId], at_once: bool) -> Estate {
+    pub(super) async fn release(self: &Arc<Self>, shards: &[ShardId], at_once: bool) -> Estate {
         let leaving: Epochs = self.grants.update(|grants| {
             let leave = |shard: &ShardId| {
                 let epoch = grants.shards.get(shard)?.epoch;
@@ -230,16 +255,20 @@ impl StorageNode {
         });
         let (slot, parties) = slot.await;
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
+        self.fold_through(slot).await;
         self.fold_now.notify_one();
-        self.backlog_until(|backlog| backlog.folded_through > slot).await;
 
         let manifest = {
             let holdings = self.holdings.read();
             holdings.manifest.narrowed(holdings.held(leaving.clone()))
         };
         let id = self.pins.lock().new_file();
-        let frame = Bequest { manifest: manifest.clone(), parties }.to_frame();
-        self.files.write_manifest(&self.bucket, &id, frame).await;
+        let bequest = Bequest { manifest, parties };
+        if at_once {
+            self.give_notice(&id, &bequest);
+        }
+        self.files.write_manifest(&self.bucket, &id, bequest.to_frame()).await;
+        let manifest = bequest.manifest;
         let packs = manifest.layers.iter().map(|layer| layer.pack.id.clone());
         let pins: Arc<[_]> = packs.chain([id.clone()]).collect();
         self.grants.update(|grants| {

@@ -17,6 +17,7 @@ mod apply;
 mod budget;
 mod compact;
 mod fold;
+mod foresight;
 mod gate;
 mod grants;
 mod handover;
@@ -116,6 +117,9 @@ struct StorageNode {
     holdings: RwLock<Holdings>,
     /// A fold that waits for the end of a segment.
     freeze_wanted: Mutex<Option<oneshot::Sender<(Frozen, Backlog)>>>,
+    /// Held while the tail is folded, and until a checkpoint has been read of the result.
+    folding: tokio::sync::Mutex<()>,
+    expected: foresight::Expected,
     grants: grants::Grants,
     stragglers: stragglers::Stragglers,
     alarms: alarms::Alarms,

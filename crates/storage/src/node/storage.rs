@@ -155,6 +155,8 @@ impl Storage {
             scribe: Default::default(),
             holdings: Default::default(),
             freeze_wanted: Default::default(),
+            folding: Default::default(),
+            expected: Default::default(),
             grants: Default::default(),
             stragglers: Default::default(),
             alarms: Default::default(),
@@ -309,6 +311,11 @@ impl Storage {
     /// The same, but objects that [may straggle](OpenObject::allow_straggling) are not waited for. It needs format 5.
     pub async fn release_at_once(&self, shards: &[ShardId]) -> Result<Estate, Deposed> {
         self.node.unless_deposed(self.node.release(shards, true)).await
+    }
+
+    /// Folds the log's tail now, so that a release that comes soon has little to write.
+    pub fn prepare_release(&self) {
+        self.node.fold_now.notify_one();
     }
 
     /// Lets go of shards, once the coordinator has saved that they have left these epochs.

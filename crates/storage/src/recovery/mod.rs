@@ -23,7 +23,7 @@ use leasehold_model::{Incarnation, Slot};
 
 pub use archive::{Archive, unless_down};
 pub use checked::Checked;
-pub use estate::{Assignment, Estate, EstateId};
+pub use estate::{Assignment, Estate, EstateId, load_indexes};
 pub use fall_back::BackedUp;
 pub use mend::inherit_or_mend;
 pub use portion::{Finding, Portion, Problems};

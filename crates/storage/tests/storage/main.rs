@@ -18,5 +18,6 @@ mod retiring;
 mod returned;
 mod scribes;
 mod sheets;
+mod stragglers;
 mod world;
 mod wound_back;

@@ -9,6 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
+use futures::future::{BoxFuture, Shared, join_all};
 use leasehold_model::{Epoch, Incarnation, ObjectKey, ShardId, Slot, Tick, flaw};
 
 use super::message::{Answer, Deed, Errand, Report, Verdict};
@@ -20,6 +21,9 @@ use crate::{
     },
     times::{PARTY_HEARTBEAT, PARTY_SILENCE},
 };
+
+/// Completes once the note of a shard's adoption is saved. Nothing of the shard may be confirmed before that.
+pub type Noted = Shared<BoxFuture<'static, ()>>;
 
 struct Member {
     checksum: Checksum,
@@ -34,6 +38,7 @@ pub struct AwayParty {
     /// Of its last commit, or else of its shard's adoption.
     last_batch: Slot,
     heard: Tick,
+    noted: Noted,
     /// Only a flaw sets it.
     is_dropped: bool,
 }
@@ -60,7 +65,7 @@ impl Away {
     pub fn insert(
         &mut self,
         ListedParty { id, node, taken, members }: ListedParty,
-        adopted: Slot,
+        (adopted, noted): (Slot, Noted),
         now: Tick,
     ) {
         let members =
@@ -68,7 +73,7 @@ impl Away {
         let members = members.collect();
         self.0.insert(
             id,
-            AwayParty { node, members, taken, last_batch: adopted, heard: now, is_dropped: false },
+            AwayParty { node, members, taken, last_batch: adopted, heard: now, noted, is_dropped: false },
         );
     }
 
@@ -86,7 +91,7 @@ impl Away {
 
 impl Errand {
     pub(super) fn to(&self) -> Incarnation {
-        let (Self::Round { to, .. } | Self::Watch { to, .. }) = self;
+        let (Self::Round { to, .. } | Self::Watch { to, .. } | Self::Notice { to, .. }) = self;
         *to
     }
 }
@@ -115,6 +120,10 @@ impl StorageNode {
         }
         let (from, reports) = match errand {
             Errand::Round { from, reports, .. } => (from, reports),
+            Errand::Notice { estate, bequest, .. } => {
+                self.expect(estate, bequest);
+                return None;
+            }
             Errand::Watch { batch, .. } => {
                 self.clone().pass(Ok(Some(batch))).await.ok()?;
                 return Some(Answer::Passed { through: self.standing.borrow().saved_through });
@@ -130,16 +139,19 @@ impl StorageNode {
             self.backlog_until(|backlog| !has_commits || self.log_has_room(backlog, 0, false)).await;
         };
         let has_room = self.env.timeout(PARTY_HEARTBEAT, is_ready).await.is_ok();
-        let mut back = Vec::new();
+        let (mut back, mut notes) = (Vec::new(), Vec::new());
         let verdicts = self.grants.quietly(|grants| {
             let take = |mut report: Report| {
                 report.deeds.retain(|_| has_room);
+                let noted = grants.away.0.get(&report.party).map(|party| &party.noted);
+                notes.extend(noted.filter(|noted| noted.peek().is_none()).cloned());
                 grants.refusal(from, &report).unwrap_or_else(|| self.take(grants, report, &mut back))
             };
             reports.into_iter().map(take).collect()
         });
         self.welcome(&back);
-        (!self.is_deposed()).then_some(Answer::Verdicts { verdicts })
+        self.unless_deposed(join_all(notes)).await.ok()?;
+        Some(Answer::Verdicts { verdicts })
     }
 
     fn take(&self, grants: &mut GrantTable, report: Report, back: &mut Vec<Place>) -> Verdict {

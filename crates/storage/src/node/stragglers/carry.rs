@@ -176,7 +176,7 @@ impl Carrier {
     }
 }
 
-async fn send(
+pub(in crate::node) async fn send(
     node: Arc<StorageNode>,
     Directions { transport, .. }: Directions,
     address: Address,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use leasehold_model::{Epoch, Incarnation, ObjectKey, Slot};
 
-use crate::format::{Framed, PartyId, Patch, Step, wire_enum, wire_struct};
+use crate::format::{Bequest, FileId, Framed, PartyId, Patch, Step, wire_enum, wire_struct};
 
 /// What a straggler did. A party's deeds are numbered from zero, through all of its shard's owners.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,9 +44,11 @@ pub enum Errand {
     Round { to: Incarnation, from: Incarnation, reports: Vec<Report> },
     /// Answered once the heir's gate would let go an output that follows this batch.
     Watch { to: Incarnation, batch: Slot },
+    /// What an estate that is about to be written has for the heir. It gets no answer.
+    Notice { to: Incarnation, estate: FileId, bequest: Bequest },
 }
 
-wire_enum!(Errand { 0 => Round { to, from, reports }, 1 => Watch { to, batch } });
+wire_enum!(Errand { 0 => Round { to, from, reports }, 1 => Watch { to, batch }, 2 => Notice { to, estate, bequest } });
 
 impl Framed for Errand {
     const MAGIC: [u8; 3] = *b"LHU";

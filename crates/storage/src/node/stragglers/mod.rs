@@ -49,19 +49,21 @@ pub struct Heir {
 /// The map, as far as stragglers need it. It is only a hint.
 pub trait Owners: Send + Sync {
     fn of(&self, shard: ShardId) -> Option<Heir>;
+    /// Who is meant to get it next.
+    fn next_of(&self, shard: ShardId) -> Option<(Incarnation, Address)>;
     fn is_live(&self, node: Incarnation) -> bool;
 }
 
 #[derive(Clone)]
-struct Directions {
+pub(super) struct Directions {
     transport: Arc<dyn Transport>,
-    owners: Arc<dyn Owners>,
+    pub owners: Arc<dyn Owners>,
 }
 
 /// The parties that run on this node.
 #[derive(Default)]
 pub(super) struct Stragglers {
-    directions: watch::Sender<Option<Directions>>,
+    pub directions: watch::Sender<Option<Directions>>,
     parties: Mutex<BTreeMap<PartyId, Arc<Party>>>,
     /// Those with something new to send.
     due: Mutex<Vec<Arc<Party>>>,
