@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all};
+use leasehold_bucket::Store;
 use leasehold_model::{Address, CallError, GroupId, Incarnation, Kind, ShardId, Transport};
 use leasehold_storage::{Change, CommitError, Deposed, Heir, OpenError, OpenObject, Owners};
 use parking_lot::Mutex;
@@ -265,6 +266,31 @@ async fn a_straggler_waits_out_an_outage_of_the_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_straggler_waits_out_a_short_outage_in_the_middle_of_its_adoption() {
+    let fleet = Fleet::new(1);
+    let object = fleet.straggler(place(0, 0)).await;
+    fleet.move_first_shard().await;
+    fleet.world.store.down.store(true, Relaxed);
+    let mend = sleep(seconds(8)).map(|()| fleet.world.store.down.store(false, Relaxed));
+    tokio::join!(save(&object, b"saved"), mend);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bulk_writer_that_has_filled_its_heir_costs_no_other_party_its_place() {
+    let fleet = Fleet::new(2);
+    let (bulk, idle) = (fleet.straggler(place(0, 0)).await, fleet.straggler(place(1, 0)).await);
+    fleet.hand_over(&fleet.old, &fleet.heir, &shards(0..2)).await;
+    save(&idle, b"first").await;
+    fleet.world.store.down.store(true, Relaxed);
+    fleet.heir.restored(place(0, 1)).await.commit(put(&fleet.world.noise(20 << 20))).unwrap();
+    (0..4).for_each(|_| bulk.commit(put(&fleet.world.noise(1 << 20))).unwrap());
+    sleep(seconds(10)).await;
+    fleet.world.store.down.store(false, Relaxed);
+    save(&idle, b"second").await;
+    bulk.gate().pass().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bulk_writer_is_held_back_while_its_shard_has_no_owner_and_is_given_up_in_the_end() {
     let fleet = Fleet::new(2);
     let object = fleet.straggler(place(0, 0)).await;
@@ -318,6 +344,10 @@ async fn a_straggler_can_still_be_restored_after_its_heir_has_merged_its_packs_a
     let content = fleet.world.noise(8 << 20);
     fleet.old.write(place(0, 0), &content).await;
     sleep(seconds(10)).await;
+    let old_bytes = async || {
+        let files = fleet.world.store.files.list(&format!("state/{}/", fleet.old.id)).await.unwrap();
+        files.iter().map(|file| file.size).sum::<u64>()
+    };
     let object = fleet.old.storage.open(ShardId(0), place(0, 0).1).await.unwrap();
     object.allow_straggling();
     fleet.move_first_shard().await;
@@ -328,4 +358,7 @@ async fn a_straggler_can_still_be_restored_after_its_heir_has_merged_its_packs_a
     }
     assert!(object.read_files().await.unwrap()[".sqlite"] == content);
     save(&object, b"restored").await;
+    sleep(seconds(10)).await;
+    fleet.world.sweep().await.unwrap();
+    assert!(old_bytes().await < 1 << 20, "only the straggler needed its pack");
 }

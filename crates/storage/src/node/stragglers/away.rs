@@ -140,18 +140,26 @@ impl StorageNode {
         };
         let has_room = self.env.timeout(PARTY_HEARTBEAT, is_ready).await.is_ok();
         let (mut back, mut notes) = (Vec::new(), Vec::new());
-        let verdicts = self.grants.quietly(|grants| {
+        let mut verdicts = self.grants.quietly(|grants| {
             let take = |mut report: Report| {
                 report.deeds.retain(|_| has_room);
-                let noted = grants.away.0.get(&report.party).map(|party| &party.noted);
-                notes.extend(noted.filter(|noted| noted.peek().is_none()).cloned());
+                notes.push(grants.away.0.get(&report.party).map(|party| party.noted.clone()));
                 grants.refusal(from, &report).unwrap_or_else(|| self.take(grants, report, &mut back))
             };
-            reports.into_iter().map(take).collect()
+            Vec::from_iter(reports.into_iter().map(take))
         });
         self.welcome(&back);
-        self.unless_deposed(join_all(notes)).await.ok()?;
-        Some(Answer::Verdicts { verdicts })
+        let is_unnoted = |noted: &&Noted| noted.peek().is_none();
+        _ = self
+            .env
+            .timeout(PARTY_HEARTBEAT, join_all(notes.iter().flatten().filter(is_unnoted).cloned()))
+            .await;
+        for (verdict, _) in
+            verdicts.iter_mut().zip(&notes).filter(|(_, it)| it.iter().any(|it| is_unnoted(&it)))
+        {
+            *verdict = Verdict::NotYet {};
+        }
+        (!self.is_deposed()).then_some(Answer::Verdicts { verdicts })
     }
 
     fn take(&self, grants: &mut GrantTable, report: Report, back: &mut Vec<Place>) -> Verdict {

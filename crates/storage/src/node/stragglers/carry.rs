@@ -3,11 +3,7 @@
 //! An heir has one round on its way at a time, for all of its parties, so rounds grow by themselves under load. It also has
 //! one watch. Nothing is tried again at once after a failure: every party reports at each heartbeat anyway.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use leasehold_model::{Address, Epoch, Incarnation, Slot, Tick, flaw};
@@ -19,7 +15,7 @@ use super::{
 };
 use crate::{
     format::Framed,
-    node::{StorageNode, outbox::BATCH_BYTES, ship::INLINE_BYTES},
+    node::{StorageNode, ship::INLINE_BYTES},
     times::{PARTY_HEARTBEAT, PARTY_SILENCE},
 };
 
@@ -32,7 +28,7 @@ struct Receipt {
 
 #[derive(Default)]
 struct Lane {
-    waiting: VecDeque<(Arc<Party>, Epoch)>,
+    waiting: Vec<(Arc<Party>, Epoch)>,
     is_busy: bool,
 }
 
@@ -94,7 +90,7 @@ impl Carrier {
         let is_known = party.is_known_at(epoch)?;
         let (lanes, receipts) = Default::default();
         let way = self.ways.entry(node).or_insert(Way { address, lanes, receipts, is_watching: false });
-        way.lanes[usize::from(is_known)].waiting.push_back((party, epoch));
+        way.lanes[usize::from(is_known)].waiting.push((party, epoch));
         Some(())
     }
 
@@ -105,28 +101,18 @@ impl Carrier {
                 let sending = send(node.clone(), directions.clone(), address.clone(), errand, bytes, follows);
                 running.push(sending.map(move |answer| (to, done, answer)).boxed());
             };
-            for (lane, is_known) in lanes.iter_mut().zip([false, true]) {
-                let (mut reports, mut sent, mut room, mut follows) =
-                    (Vec::new(), Vec::new(), BATCH_BYTES, None);
-                while !lane.is_busy
-                    && room > 0
-                    && let Some((party, epoch)) = lane.waiting.pop_front()
-                {
-                    let (report, extent, heard) = party.report(epoch, &mut room);
+            let is_ready = |(lane, _): &(&mut Lane, bool)| !lane.is_busy && !lane.waiting.is_empty();
+            for (lane, is_known) in lanes.iter_mut().zip([false, true]).filter(is_ready) {
+                let (mut reports, mut sent, mut bytes, mut follows) = (Vec::new(), Vec::new(), 0, None);
+                for (party, epoch) in lane.waiting.drain(..) {
+                    let (report, extent, heard) = party.report(epoch, &mut bytes);
                     reports.push(report);
                     sent.push((party, epoch, extent));
                     follows = follows.max(heard);
                 }
-                if !reports.is_empty() {
-                    lane.is_busy = true;
-                    let round = Errand::Round { to, from: node.incarnation, reports };
-                    start(
-                        round,
-                        BATCH_BYTES - room,
-                        follows,
-                        Done::Round { is_known, at: node.env.now(), sent },
-                    );
-                }
+                lane.is_busy = true;
+                let round = Errand::Round { to, from: node.incarnation, reports };
+                start(round, bytes, follows, Done::Round { is_known, at: node.env.now(), sent });
             }
             if let Some(batch) = receipts.iter().map(|receipt| receipt.batch).min().filter(|_| !*is_watching)
             {

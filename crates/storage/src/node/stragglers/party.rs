@@ -18,9 +18,12 @@ use tokio::sync::oneshot;
 use super::message::{Deed, Report};
 use crate::{
     format::PartyId,
-    node::{StorageNode, grants::Grant},
+    node::{StorageNode, grants::Grant, outbox::BATCH_BYTES},
     times::{PARTY_SILENCE, PARTY_WITHOUT_OWNER},
 };
+
+/// A party may add this much to a round that is full, so that no bulk writer keeps it out.
+const SHARE_BYTES: u64 = 64 << 10;
 
 /// One output's question to the gates of some parties. It fails if any of them drops it.
 pub struct Ask {
@@ -167,12 +170,17 @@ impl Party {
         (epoch > queue.moved_from).then_some(epoch == queue.owner)
     }
 
-    /// Its part of a round, with deeds until `room` is used up. Then come what that covers, and what it must wait for here.
-    pub(super) fn report(&self, epoch: Epoch, room: &mut u64) -> (Report, Extent, Option<Slot>) {
+    /// Its part of a round, which has so many `bytes` so far. Then come what that covers, and what it must wait for here.
+    pub(super) fn report(&self, epoch: Epoch, bytes: &mut u64) -> (Report, Extent, Option<Slot>) {
         let mut queue = self.queue.lock();
         queue.is_due = false;
         let first = queue.passed.deeds.max(if epoch == queue.owner { queue.taken } else { 0 });
-        let fits = |deed: &&Arc<Deed>| std::mem::replace(room, room.saturating_sub(deed.bytes())) > 0;
+        let before = *bytes;
+        let fits = |deed: &&Arc<Deed>| {
+            let fits = *bytes < BATCH_BYTES || *bytes - before + deed.bytes() <= SHARE_BYTES;
+            *bytes += if fits { deed.bytes() } else { 0 };
+            fits
+        };
         let unsent = queue.deeds.iter().skip((first - queue.passed.deeds) as usize);
         let deeds = Vec::from_iter(unsent.take_while(fits).cloned());
         let through = first + deeds.len() as u64;
