@@ -55,7 +55,7 @@ use self::{
 pub use self::{
     missed::OutOfDate,
     requests::{CommitError, Unavailable},
-    route::{Miss, NotHere, Owner, RouteError, Venue},
+    route::{Miss, NotHere, Owner, Patience, RouteError, Venue},
     workload::{Heirs, Workload},
 };
 use leasehold_model::record::Record;

@@ -45,8 +45,9 @@ pub struct Venue {
 
 /// How long a node may take over an attempt once the shard has left it.
 #[derive(Clone, Copy)]
-enum Patience {
+pub enum Patience {
     LastAnswers,
+    /// For an object that may stay behind. The attempt has to notice a broken connection by itself, or have a time limit.
     WhileItLives,
 }
 
@@ -219,23 +220,12 @@ impl Member {
     pub fn with_owner<T, E, F: Future<Output = Result<T, Miss<E>>>>(
         &self,
         shard: ShardId,
-        attempt: impl FnMut(Owner) -> F,
-    ) -> impl Future<Output = Result<T, RouteError<E>>> {
-        self.with_owner_within(HOLD, shard, attempt)
-    }
-
-    /// The same, for a call that may wait for an owner for `hold`.
-    pub fn with_owner_within<T, E, F: Future<Output = Result<T, Miss<E>>>>(
-        &self,
-        hold: Duration,
-        shard: ShardId,
         mut attempt: impl FnMut(Owner) -> F,
     ) -> impl Future<Output = Result<T, RouteError<E>>> {
-        self.route(hold, Patience::LastAnswers, shard, move |owner, _| attempt(owner))
+        self.route(HOLD, Patience::LastAnswers, shard, move |owner, _| attempt(owner))
     }
 
-    /// The same for an object that may stay behind a move. An attempt lasts until its venue is [lost](Self::lost), so it has to
-    /// notice a broken connection by itself.
+    /// The same for an object that may stay behind a move. An attempt lasts until its venue is [lost](Self::lost).
     pub fn with_object<T, E, F: Future<Output = Result<T, Miss<E>>>>(
         &self,
         shard: ShardId,
@@ -244,7 +234,8 @@ impl Member {
         self.route(HOLD, Patience::WhileItLives, shard, attempt)
     }
 
-    async fn route<T, E, F: Future<Output = Result<T, Miss<E>>>>(
+    /// The same for a call that may wait for an owner for `hold`.
+    pub async fn route<T, E, F: Future<Output = Result<T, Miss<E>>>>(
         &self,
         hold: Duration,
         patience: Patience,

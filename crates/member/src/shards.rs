@@ -14,7 +14,7 @@ use leasehold_control::{
     watch::{until, update},
     wire::{Defect, Handover, Intent, Request},
 };
-use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation, ShardId, Tick};
+use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation, ShardId, Tick, flaw};
 use leasehold_storage::{Assignment, Deposed, Estate, Heir, Owners, Storage};
 use leasehold_timing::steps::step;
 
@@ -216,6 +216,7 @@ impl Recall<'_> {
             && map.standing(self.node) != Some(Standing::Sidelined)
             && self.can_serve()
             && self.has_heirs()
+            && !flaw("moves-hold-calls")
     }
 
     async fn until_unfit(&self) {

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{Router, body::Body, extract::DefaultBodyLimit, routing::post};
 use bytes::Bytes;
 use http::{Request, StatusCode};
-use leasehold_member::{Miss, Owner, RouteError};
+use leasehold_member::{Miss, Owner, Patience, RouteError};
 use leasehold_model::{Address, CallError, Epoch};
 use leasehold_storage::Storage;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -83,6 +83,7 @@ impl NativeNode {
     pub async fn on_owner<R, F>(
         &self,
         name: &str,
+        patience: Patience,
         place: Place,
         call: &impl Serialize,
         here: impl Fn(Storage) -> F,
@@ -92,7 +93,7 @@ impl NativeNode {
         F: Future<Output = Result<R, Unserved>>,
     {
         let here = &here;
-        let attempt = |owner| async move {
+        let attempt = |owner, _| async move {
             let outcome = match owner {
                 Owner::Local(storage) => self.outcome(place, here(storage).await),
                 Owner::Remote { address, epoch } => {
@@ -111,7 +112,7 @@ impl NativeNode {
                 Outcome::Failed(failure) => Err(Miss::Failed(failure)),
             }
         };
-        self.member.with_owner_within(HOLD, place.shard, attempt).await.map_err(|error| match error {
+        self.member.route(HOLD, patience, place.shard, attempt).await.map_err(|error| match error {
             RouteError::Unavailable => Failure::Unavailable,
             RouteError::Cut => Failure::OutcomeUnknown,
             RouteError::Failed(failure) => failure,
@@ -155,7 +156,7 @@ impl<O: Object> Native<O> {
     pub async fn call<C: Call<Object = O>>(&self, place: Place, call: C) -> Result<C::Reply, Failure> {
         let node = self.node();
         let here = |storage| self.run_here(storage, place, call.clone());
-        let attempt = || node.on_owner(C::NAME, place, &call, here);
+        let attempt = || node.on_owner(C::NAME, Patience::LastAnswers, place, &call, here);
         let attempts = async {
             if C::REPEATABLE {
                 doubt::repeat(&node.env, C::is_refusal, attempt).await

@@ -45,6 +45,11 @@ impl Launch {
         Self { direct: true, ..Self::default() }
     }
 
+    /// A node that leaves no stragglers, as one does below format 5 or with a fault.
+    pub fn holding_calls_in_moves() -> Self {
+        Self::default().env("LEASEHOLD_FLAW", "moves-hold-calls")
+    }
+
     pub fn inside(wrapper: &[&str]) -> Self {
         Self { wrapper: wrapper.iter().map(ToString::to_string).collect(), ..Self::default() }
     }

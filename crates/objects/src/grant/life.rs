@@ -129,9 +129,7 @@ impl<'a> Stay<'a> {
             Some(kept) => kept.object.clone(),
             None => Arc::new(storage.open(grant.shard, grant.key).await.map_err(Refusal::from)?),
         };
-        if can_call(grant.key.kind) {
-            object.allow_straggling();
-        }
+        object.allow_straggling();
         // A revert may have removed it while its alarm waited. Granted now, it would run with no name.
         if object.is_new() && grant.is_for_alarm && grant.state.lock().name.is_none() {
             return Err(Some(Refusal::Unavailable("it has just been removed".into())));
@@ -250,6 +248,8 @@ impl<'a> Stay<'a> {
         let host = self.host();
         tokio::select! {
             () = self.object.wanted_back() => {}
+            // A database has no work but its calls, and its callers wait for it at the heir.
+            () = self.object.left_behind(), if !can_call(self.key().kind) => {}
             () = host.ended() => {}
         }
         // Callers that heard nothing of a failed start would ask for another at once.

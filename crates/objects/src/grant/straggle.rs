@@ -20,6 +20,7 @@ use std::{
 };
 
 use leasehold_runtime::Order;
+use metrics::gauge;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -57,6 +58,19 @@ pub(super) struct Straggling {
     _counted: Arc<()>,
 }
 
+impl Straggling {
+    fn begin(all: &Stragglers, since: Instant) -> Self {
+        gauge!("leasehold_stragglers").increment(1);
+        Self { since, _counted: all.count.clone() }
+    }
+}
+
+impl Drop for Straggling {
+    fn drop(&mut self) {
+        gauge!("leasehold_stragglers").decrement(1);
+    }
+}
+
 impl Grant {
     pub fn is_straggler(&self) -> bool {
         self.straggles_since().is_some()
@@ -72,8 +86,7 @@ impl Stay<'_> {
     pub async fn straggle(&self) -> Infallible {
         self.object.left_behind().await;
         let since = Instant::now();
-        self.grant.state.lock().straggling =
-            Some(Straggling { since, _counted: self.node.stragglers.count.clone() });
+        self.grant.state.lock().straggling = Some(Straggling::begin(&self.node.stragglers, since));
         let send_off = async {
             // If its gate fails, the object is wanted back.
             _ = tokio::join!(self.object.gate().pass(), self.finish_background_work());

@@ -18,6 +18,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use http::{HeaderValue, Method, request::Parts};
+use leasehold_member::Patience;
 use leasehold_model::{
     FunctionId, NamespaceId, ObjectId, ObjectKey, Shares, VersionId,
     catalog::Namespace,
@@ -149,7 +150,8 @@ impl D1 {
     async fn call(&self, database: &Table, call: Call) -> std::result::Result<Answer, Failure> {
         let place = Place::new(object_key(database.namespace), database.group);
         let limit = if matches!(call, Call::Query { .. }) { QUERY_TIME } else { TRANSFER_TIME };
-        let send = || self.node.on_owner(CALL, place, &call, |_| self.clone().run_here(place, call.clone()));
+        let here = |_| self.clone().run_here(place, call.clone());
+        let send = || self.node.on_owner(CALL, Patience::WhileItLives, place, &call, here);
         let is_read = || matches!(&call, Call::Query { body, .. } if waiting::can_run_twice(body));
         let routed = async {
             let mut repeats = 0..READ_REPEATS;

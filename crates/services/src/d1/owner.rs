@@ -45,6 +45,7 @@ impl D1 {
         let visit =
             self.objects.enter(place.shard, place.key, None, Knock::OF_NODE).await.map_err(|refusal| {
                 match refusal {
+                    // A database that has stayed behind a move takes no more calls there.
                     Refusal::NotHere | Refusal::At(_) => Unserved::NotHere,
                     Refusal::Overloaded => Unserved::Failed(Failure::Overloaded),
                     Refusal::Corrupt(damage) => Unserved::Failed(Failure::Corrupt(damage)),

@@ -213,11 +213,11 @@ async fn expect_one_closed(sockets: &mut [WebSocket], count: u32) {
     expected_failure("its socket closed", async { assert!(is_open, "its socket closed") }).await;
 }
 
-/// Both are on one node and leave together, so each run of a hook has the other run again.
+/// Both leave together, in a move that holds calls, so each run of a hook has the other run again.
 #[tokio::test(flavor = "multi_thread")]
 async fn hibernation_hooks_that_call_each_other_keep_their_sockets() {
     let fleet = Fleet::empty(Minio::start().await).with_group_width(1);
-    let fleet = fleet.started(1, vec![Launch::default(); 2]).await;
+    let fleet = fleet.started(1, vec![Launch::holding_calls_in_moves(); 2]).await;
     let app = fleet.deploy(lobbies(1)).await;
     app.get_when_served("/notes/notes").await;
     let owner = usize::from(fleet.metric(&fleet.nodes[0], "leasehold_objects_granted").await == 0.0);

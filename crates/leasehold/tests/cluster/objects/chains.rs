@@ -235,6 +235,12 @@ async fn every_order_is_paid_through_two_drains_at_once() {
 }
 
 #[tokio::test]
+async fn every_order_is_paid_through_two_drains_that_hold_calls() {
+    let shop = Shop::on(Fleet::start_with(1, vec![Launch::holding_calls_in_moves(); 3]).await).await;
+    shop.sell_through(join_all(shop.fleet.nodes[..2].iter().map(|node| node.terminate()))).await;
+}
+
+#[tokio::test]
 async fn every_order_is_paid_through_deploys_during_a_drain() {
     let shop = Shop::on(Fleet::start(1, 2).await).await;
     let leaver = &shop.fleet.nodes[0];

@@ -3,12 +3,14 @@
 use std::{cell::Cell, time::Duration};
 
 use futures::future::join_all;
-use leasehold_testbed::{Launch, Member, Reply, Signal};
+use leasehold_testbed::{Launch, Member, Reply, Signal, api_result, client, reqwest::Method};
 use tokio::time::{sleep, timeout};
 
 use super::{work::cuts, *};
 
 const DESKS: usize = 12;
+/// A call to anything but a straggler is given up sooner after its shard has moved.
+const PAST_LAST_ANSWERS: Duration = Duration::from_millis(2500);
 
 fn desks(version: u32) -> Script {
     let script = Script::new("desks", include_str!("stragglers.js"))
@@ -115,8 +117,7 @@ async fn calls_payments_alarms_and_streams_outlast_the_move_of_their_shards() {
         let lives = join_all(JOBS.map(|job| until_begun(&app, job))).await;
         office.empty(leaver).await;
         assert_eq!(call(&app, "/first/add").await["count"], 2);
-        // An owner's last answers used to get 2 s.
-        sleep(Duration::from_millis(2500)).await;
+        sleep(PAST_LAST_ANSWERS).await;
         for (job, life) in JOBS.iter().zip(lives) {
             assert_eq!(call(&app, format!("/{job}/confirm")).await["life"], life, "{job}");
         }
@@ -149,6 +150,36 @@ async fn an_heir_answers_though_the_old_owners_processes_stand_still() {
     confirm_payments(&app, &lives).await;
     leaver.process.ended().await;
     assert_all_paid(&app).await;
+    office.assert_nothing_was_cut();
+}
+
+#[tokio::test]
+async fn a_databases_write_holds_up_no_shard_and_outlasts_the_move() {
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let (account, heir) = (office.fleet.account().await, office.other_than(&[leaver]));
+    let create = account.request(&client(), Method::POST, "/d1/database").json(&json!({"name": "db"}));
+    let id = api_result(create).await.unwrap()["uuid"].take();
+    let code = "export default { fetch: async (request, env) => Response.json(await env.DB.prepare(await request.text()).first()) }";
+    let writer = Script::new("writer", code).binding(json!({"type": "d1", "name": "DB", "id": id}));
+    let app = App::new(&office.fleet.deploy(writer).await.host, vec![heir.address]);
+    let run = async |sql| app.post("/", sql).await.ok().json();
+    run("CREATE TABLE sold (seat)").await;
+
+    let runtimes = leaver.process.runtimes();
+    let computed = || runtimes.iter().map(|it| it.cpu_seconds()).sum::<f64>();
+    let before = computed();
+    let drain = async {
+        let start = async || (computed() > before + 0.05).then_some(());
+        eventually("the write runs", start).await;
+        runtimes.iter().for_each(|runtime| runtime.pause());
+        office.empty(leaver).await;
+        sleep(PAST_LAST_ANSWERS).await;
+        runtimes.iter().for_each(|runtime| runtime.resume());
+    };
+    let slow = "INSERT INTO sold WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3000000) SELECT count(*) FROM n";
+    tokio::join!(run(slow), drain);
+    assert_eq!(run("SELECT count(*) AS n FROM sold").await["n"], 1);
     office.assert_nothing_was_cut();
 }
 

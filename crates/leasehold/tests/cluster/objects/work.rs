@@ -357,7 +357,7 @@ async fn work_that_must_be_cut_is_logged_and_an_endless_timer_stalls_no_caller()
 }
 
 #[tokio::test]
-async fn a_move_that_fills_a_new_node_waits_for_work() {
+async fn a_move_that_fills_a_new_node_lets_timers_finish() {
     let mut shops = Shops::start().await;
     let app = shops.deploy(&["timer"], CURRENT).await.remove(0).1;
     join_all((0..16).map(async |shop| app.get_when_served(&format!("/{shop}/order/timer/14000")).await))
@@ -366,8 +366,10 @@ async fn a_move_that_fills_a_new_node_waits_for_work() {
     let heir = &shops.fleet.nodes[1];
     eventually("shards move", async || shops.fleet.shards_of(heir).await.filter(|count| *count > 0)).await;
     for shop in 0..16 {
-        assert_eq!(call(&app, format!("/{shop}/state")).await["state"], "paid");
+        let is_paid = async || (call(&app, format!("/{shop}/state")).await["state"] == "paid").then_some(());
+        eventually("its timer has run", is_paid).await;
     }
+    assert_eq!(cuts(&shops.fleet.nodes[0]), 0);
 }
 
 #[tokio::test]
@@ -443,6 +445,8 @@ async fn a_move_out_of_a_process_with_a_backlog_cuts_no_work() {
         shops.fleet.add_node(Launch::default()).await.ready().await;
         let heir = &shops.fleet.nodes[1];
         eventually("shards move", async || shops.fleet.shards_of(heir).await.filter(|it| *it > 0)).await;
+        let stragglers = async || shops.fleet.metric(&shops.fleet.nodes[0], "leasehold_stragglers").await;
+        eventually("their objects follow", async || (stragglers().await == 0.0).then_some(())).await;
     };
     tokio::select! {
         _ = join_all((0..256).map(buyer)) => {}
@@ -569,7 +573,11 @@ async fn one_tenants_work_stalls_no_other_in_a_drain() {
 
 /// Two nodes, with shops that are always inside an alarm. Calls come in at the second.
 async fn among_alarms(each_ms: u32) -> (Shops, App) {
-    let mut shops = Shops::start().await;
+    among_alarms_on(Launch::default(), each_ms).await
+}
+
+async fn among_alarms_on(leaver: Launch, each_ms: u32) -> (Shops, App) {
+    let mut shops = Shops::on(vec![leaver]).await;
     let app = shops.deploy(&["alarms"], CURRENT).await.remove(0).1;
     shops.fleet.add_node(Launch::default()).await.ready().await;
     let heir = &shops.fleet.nodes[1];
@@ -611,7 +619,7 @@ async fn a_move_that_meets_a_deploy_stalls_nobody_for_long_alarms() {
 /// Some have short alarms, and the others have work that could be waiting for the next.
 #[tokio::test]
 async fn a_move_that_waits_for_long_alarms_lets_its_other_objects_alarms_run() {
-    let (shops, app) = among_alarms(14_000).await;
+    let (shops, app) = among_alarms_on(Launch::holding_calls_in_moves(), 14_000).await;
     for shop in 0..8 {
         call(&app, format!("/short{shop}/order/alarms/700")).await;
         call(&app, format!("/busy{shop}/order/alarms/1800")).await;
@@ -631,10 +639,10 @@ async fn a_move_that_waits_for_long_alarms_lets_its_other_objects_alarms_run() {
 
 const BRIEF_SHOPS: usize = 24;
 
-/// A drain pauses alarms of 2.5 s while it waits for longer ones. Each shop whose alarm is found paused gets one `change`, whose
+/// A drain that holds calls pauses alarms of 2.5 s while it waits for longer ones. Each shop whose alarm is found paused gets one `change`, whose
 /// promised work lifts the pause. Gives what those shops said then, by name.
 async fn change_paused_alarms(changes: &[&str]) -> (Shops, App, Vec<(String, Value)>) {
-    let (shops, app) = among_alarms(14_000).await;
+    let (shops, app) = among_alarms_on(Launch::holding_calls_in_moves(), 14_000).await;
     let names = Vec::from_iter((0..BRIEF_SHOPS).map(|shop| format!("brief{shop}")));
     join_all(names.iter().map(|name| call(&app, format!("/{name}/order/alarms/2500")))).await;
     let next = std::cell::Cell::new(0);
@@ -684,7 +692,7 @@ async fn a_move_that_pauses_an_alarm_runs_it_if_its_deletion_is_rolled_back() {
 /// The drain's first wait, of 30 s, makes the alarms that old. The hold cuts such a job, so a second wait would save nothing.
 #[tokio::test]
 async fn a_drain_does_not_wait_again_for_alarms_that_have_run_for_30_s() {
-    let (shops, app) = among_alarms(600_000).await;
+    let (shops, app) = among_alarms_on(Launch::holding_calls_in_moves(), 600_000).await;
     let leaver = &shops.fleet.nodes[0];
     for shop in 0..16 {
         let has_begun = async || (call(&app, format!("/{shop}/owed")).await == 1).then_some(());
@@ -700,7 +708,6 @@ async fn a_drain_does_not_wait_again_for_alarms_that_have_run_for_30_s() {
     assert!(!waits.is_empty() && waits.iter().all(is_brief), "{waits:?}");
 }
 
-/// A drain hands over both tenants in one batch, and holds neither's calls until both have had their wait.
 #[tokio::test]
 async fn a_move_keeps_no_tenants_alarms_paused_for_those_of_another() {
     let shops = Shops::on(vec![Launch::default(); 2]).await;
@@ -717,13 +724,13 @@ async fn a_move_keeps_no_tenants_alarms_paused_for_those_of_another() {
         call(&brief, format!("/{shop}/gap")).await.as_u64().unwrap()
     };
     let gap = join_all((0..16).map(gap)).await.into_iter().max().unwrap();
-    expected_failure("had no alarm", async { assert!(gap < 5000, "a shop had no alarm for {gap} ms") }).await;
+    assert!(gap < 5000, "a shop had no alarm for {gap} ms");
 }
 
 /// The move waits for the first alarms to end, and then for 8 s of the next.
 #[tokio::test]
 async fn a_move_that_loses_its_leader_while_it_waits_for_alarms_gives_up_no_shard() {
-    let mut shops = Shops::start().await;
+    let mut shops = Shops::on(vec![Launch::holding_calls_in_moves()]).await;
     let app = shops.deploy(&["alarms"], CURRENT).await.remove(0).1;
     join_all((0..16).map(async |shop| app.get_when_served(&format!("/{shop}/order/alarms/12000")).await))
         .await;
@@ -741,9 +748,7 @@ async fn a_move_stalls_nobody_for_the_alarms_of_objects_with_long_polls() {
     let (shops, app) = among_alarms(7000).await;
     let poll = |shop| Reply::try_to(app.request(Default::default(), &format!("/{shop}/wait/45000")));
     let (stall, _) = tokio::join!(stall_in_a_drain(&shops, &app), join_all((0..16).map(poll)));
-    assert!(stall < Duration::from_secs(15), "{stall:?}");
-    let is_brief = stall < Duration::from_secs(3);
-    expected_failure("waited for an alarm", async { assert!(is_brief, "others waited for an alarm") }).await;
+    assert!(stall < Duration::from_secs(3), "{stall:?}");
 }
 
 #[tokio::test]
@@ -804,9 +809,9 @@ async fn endless_timers_give_way_once_no_function_can_start() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drain_that_is_deposed_while_it_holds_calls_ends() {
-    let mut shops = Shops::start().await;
+    let mut shops = Shops::on(vec![Launch::holding_calls_in_moves()]).await;
     let app = shops.deploy(&["promised"], CURRENT).await.remove(0).1;
-    shops.fleet.add_node(Launch::default()).await.ready().await;
+    shops.fleet.add_node(Launch::holding_calls_in_moves()).await.ready().await;
     app.get_when_served("/a/order/promised/2000").await;
     let mut owners = Vec::new();
     for node in &shops.fleet.nodes {
