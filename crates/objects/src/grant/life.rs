@@ -9,6 +9,7 @@ use std::{
 };
 
 use futures::future::OptionFuture;
+use leasehold_member::Owner;
 use leasehold_model::ObjectKey;
 use leasehold_runtime::{Agent, Order, Process, Purpose, Seat};
 use leasehold_storage::OpenObject;
@@ -119,7 +120,10 @@ impl<'a> Stay<'a> {
         let (tenant, version) =
             Target::of_object(&node.member.catalog(), &grant.key).map(|it| (it.tenant.id, it.version))?;
         let storage = node.member.storage().borrow().clone().ok_or(Refusal::NotHere)?;
-        // Its callers should not wait for a place here first.
+        // Callers that belong elsewhere should not wait for a place here first.
+        if !matches!(node.member.owner(grant.shard), Some(Owner::Local(_))) {
+            return Err(Some(Refusal::NotHere));
+        }
         if let Some(earlier) = storage.straggler_at(grant.shard, grant.key) {
             return Err(Some(Refusal::At(earlier)));
         }
