@@ -402,38 +402,29 @@ impl Cluster {
     ) -> Option<Result<Answer, RouteError<Failed>>> {
         let (cluster, shard) = (self.clone(), self.objects[object].0);
         let route = async move |member: Member| {
-            member.with_owner(shard, |owner| cluster.attempt(via, owner, object, call)).await
+            member.with_object(shard, |owner, _| cluster.attempt(via, owner, object, call)).await
         };
         self.on(via, route).await
     }
 
     async fn attempt(&self, via: ProcessId, owner: Owner, object: usize, call: Call) -> Outcome {
-        let (entry, shard) = (self.host(via), self.objects[object].0);
-        let outcome = match owner {
-            _ if entry.straggler(object).is_some() => entry.call_straggler(object, call).await,
-            Owner::Local(storage) => entry.call(storage, object, call).await,
-            Owner::Remote { address, epoch } => {
-                let host = self.host(process_at(&address));
-                let handler =
-                    async move { host.call(host.member.hosting(shard, epoch).await?, object, call).await };
-                self.send(via, process_at(&address), handler).await
+        let (to, epoch) = match owner {
+            _ if self.host(via).straggler(object).is_some() => {
+                return self.host(via).call_straggler(object, call).await;
+            }
+            Owner::Local(storage) => return self.host(via).call(storage, object, call).await,
+            Owner::Remote { address, epoch } => (process_at(&address), epoch),
+        };
+        let (host, shard) = (self.host(to), self.objects[object].0);
+        let handler = async move {
+            match host.straggler(object) {
+                Some(_) => host.call_straggler(object, call).await,
+                None => host.call(host.member.hosting(shard, epoch).await?, object, call).await,
             }
         };
-        let Err(Miss::Failed(Failed::At(node))) = outcome else { return outcome };
-        let node = entry.member.nodes().into_iter().find(|it| it.incarnation == node).ok_or(Miss::NotSent)?;
-        let (to, host) = (process_at(&node.address), self.host(process_at(&node.address)));
-        self.send(via, to, async move { host.call_straggler(object, call).await }).await
-    }
-
-    async fn send(
-        &self,
-        via: ProcessId,
-        to: ProcessId,
-        handler: impl Future<Output = Outcome> + Send + 'static,
-    ) -> Outcome {
         self.network.call(via, to, handler).await.unwrap_or_else(|error| match error {
             CallError::NotSent(_) => Err(Miss::NotSent),
-            CallError::OutcomeUnknown(_) => Err(Miss::Failed(Failed::MayHaveRun)),
+            CallError::OutcomeUnknown(_) => Err(Miss::Failed(Failed)),
         })
     }
 }

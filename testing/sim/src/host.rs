@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt};
 use leasehold_member::{Member, Miss, Owner};
-use leasehold_model::{Env, Epoch, Incarnation, Kind, ObjectKey, ShardId};
+use leasehold_model::{Env, Epoch, Kind, ObjectKey, ShardId};
 use leasehold_storage::{Change, CommitError, Deposed, OpenError, OpenObject, PAGE_BYTES, Storage, Unsaved};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -42,12 +42,9 @@ pub struct Answer {
     pub has_alarm: bool,
 }
 
+/// The call may have run.
 #[derive(Debug)]
-pub enum Failed {
-    MayHaveRun,
-    /// It didn't, since its object is a straggler there.
-    At(Incarnation),
-}
+pub struct Failed;
 
 pub type Outcome = Result<Answer, Miss<Failed>>;
 type Delivery = (Call, Option<Rumour>, oneshot::Sender<Outcome>);
@@ -165,7 +162,7 @@ impl Host {
             Err(OpenError::At(node)) => {
                 calls.close();
                 while let Some((_, _, reply)) = calls.recv().await {
-                    drop(reply.send(Err(Miss::Failed(Failed::At(node)))));
+                    drop(reply.send(Err(Miss::At(node))));
                 }
                 return;
             }
@@ -179,6 +176,7 @@ impl Host {
         });
         let (mut answers, mut process, mut heard) = (Vec::new(), storage.gate().joint(), Lists::default());
         process.enter(&object.gate());
+        let mut witnessed = Vec::new();
         loop {
             let (call, rumour, reply) = tokio::select! {
                 biased;
@@ -209,16 +207,22 @@ impl Host {
                 heard.extend(lists);
                 told = self.dice.per_mille(600).then_some(write);
             }
-            // A change to the catalog doesn't wait for a node that has no lease and no shard of its tenant.
-            if object.is_straggler() && self.member.check_up_to_date(|| None).await.is_err() {
-                continue;
+            let is_outdated = || self.history.is_outdated(&self.member.catalog());
+            // A change to the catalog doesn't wait for a node that has no lease and no shard of its tenant. One witness
+            // speaks for all the calls that wait.
+            if object.is_straggler() && witnessed.is_empty() {
+                let (waiting, was_outdated) = (calls.len() + 1, is_outdated());
+                if self.member.check_up_to_date(|| None).await.is_err() {
+                    continue;
+                }
+                witnessed = vec![was_outdated && is_outdated(); waiting];
             }
             let (floor, is_outdated) =
-                (self.history.floor(number), self.history.is_outdated(&self.member.catalog()));
+                (self.history.floor(number), witnessed.pop().unwrap_or_else(is_outdated));
             match self.execute(&object, &mut file, call) {
                 Ok(()) => {}
                 Err(CommitError::Deposed) => {
-                    drop(reply.send(Err(Miss::Failed(Failed::MayHaveRun))));
+                    drop(reply.send(Err(Miss::Failed(Failed))));
                     break;
                 }
                 Err(error) => panic!("{error}"),
@@ -242,7 +246,7 @@ impl Host {
                 let was_let_go =
                     passed.is_err() && !storage.is_deposed() && left_behind.now_or_never().is_none();
                 assert!(!was_let_go || call == Call::Read, "object {number} committed after its release");
-                drop(reply.send(passed.map(|()| answer).map_err(|_| Miss::Failed(Failed::MayHaveRun))));
+                drop(reply.send(passed.map(|()| answer).map_err(|_| Miss::Failed(Failed))));
             }));
             if self.dice.per_mille(20) {
                 break;
