@@ -176,7 +176,6 @@ impl Host {
         });
         let (mut answers, mut process, mut heard) = (Vec::new(), storage.gate().joint(), Lists::default());
         process.enter(&object.gate());
-        let mut witnessed = Vec::new();
         loop {
             let (call, rumour, reply) = tokio::select! {
                 biased;
@@ -207,18 +206,9 @@ impl Host {
                 heard.extend(lists);
                 told = self.dice.per_mille(600).then_some(write);
             }
-            let is_outdated = || self.history.is_outdated(&self.member.catalog());
-            // A change to the catalog doesn't wait for a node that has no lease and no shard of its tenant. One witness
-            // speaks for all the calls that wait.
-            if object.is_straggler() && witnessed.is_empty() {
-                let (waiting, was_outdated) = (calls.len() + 1, is_outdated());
-                if self.member.check_up_to_date(|| None).await.is_err() {
-                    continue;
-                }
-                witnessed = vec![was_outdated && is_outdated(); waiting];
-            }
-            let (floor, is_outdated) =
-                (self.history.floor(number), witnessed.pop().unwrap_or_else(is_outdated));
+            // The nodes of stragglers are asked by the API, after the wait for owners that a deploy stands for here.
+            let is_outdated = !object.is_straggler() && self.history.is_outdated(&self.member.catalog());
+            let floor = self.history.floor(number);
             match self.execute(&object, &mut file, call) {
                 Ok(()) => {}
                 Err(CommitError::Deposed) => {
