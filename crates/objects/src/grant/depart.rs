@@ -19,7 +19,7 @@ use leasehold_model::catalog::CodeUpdate;
 use leasehold_runtime::Order;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{Grant, State, life::Stay};
+use super::{Grant, State, life::Stay, straggle::Straggling};
 use crate::{
     handover::{Departure, Doing, Manner, Step, Trial, WORK_BEFORE_MOVE, WORK_LIMIT, WORK_PATIENCE, Work},
     host::Host,
@@ -109,7 +109,8 @@ impl Stay<'_> {
         let may_stay = state.is_departing()
             && state.ajar.is_some()
             && state.sent_off.is_none_or(|it| Instant::now() < it);
-        (may_stay && has_time).then_some(Manner::Trial(Trial::BRIEF))
+        let trial = state.straggling.as_ref().map_or(Trial::BRIEF, Straggling::trial);
+        (may_stay && has_time).then_some(Manner::Trial(trial))
     }
 
     /// From now on. A later change of the catalog may shorten a departure.
@@ -141,20 +142,12 @@ impl Stay<'_> {
             };
             sent_off.into_iter().for_each(|deadline| departure.hasten(deadline));
             let asked = Instant::now();
-            let is_stuck = async {
-                sleep(ASK_PATIENCE).await;
-                while !self.is_in_use() && Instant::now() < departure.deadline() {
-                    sleep(ASK_PATIENCE).await;
-                    // No new code is waiting to end a loop, and a trial that is answered cuts nothing.
-                    if self.object.is_straggler() && asked.elapsed() >= WORK_BEFORE_MOVE {
-                        break;
-                    }
-                }
+            let found = tokio::select! {
+                found = self.doing(departure.round()) => Some(found),
+                () = self.until_stuck(departure) => None,
             };
-            let (doing, work) = tokio::select! {
-                found = self.doing(departure.round()) => found,
-                () = is_stuck => return at_once(departure),
-            };
+            self.grant.note_backlog(asked.elapsed());
+            let Some((doing, work)) = found else { return at_once(departure) };
             if doing != Doing::Nothing && staying.is_none() {
                 let awaiting = self.agent.get().map(|it| it.await_until(departure.deadline() + WORK_LIMIT));
                 staying = Some((awaiting, self.host().crowd.count_staying()));
@@ -177,6 +170,23 @@ impl Stay<'_> {
         match timeout(ASK_PATIENCE, self.work()).await {
             Ok(work) if !self.is_in_use() && self.grant.calls() == 0 => self.wait_closed(work).await,
             _ => Manner::Forced,
+        }
+    }
+
+    /// Resolves once a look has taken too long, and something waits for the object.
+    async fn until_stuck(&self, departure: &Departure) {
+        let asked = Instant::now();
+        loop {
+            sleep(ASK_PATIENCE).await;
+            let now = Instant::now();
+            let is_wanted = match self.object.is_straggler() {
+                // Its process may be in a loop, and no new code is coming to end that.
+                true => !departure.must_serve(now) && (self.is_in_use() || now >= asked + WORK_BEFORE_MOVE),
+                false => self.is_in_use(),
+            };
+            if is_wanted || now >= departure.deadline() {
+                return;
+            }
         }
     }
 

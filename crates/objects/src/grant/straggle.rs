@@ -29,7 +29,7 @@ use super::{
     life::Stay,
     work::LOOKS,
 };
-use crate::handover::{WORK_BEFORE_MOVE, WORK_PATIENCE, Work};
+use crate::handover::{Trial, WORK_BEFORE_MOVE, WORK_PATIENCE, Work};
 
 /// How long calls, streams and promised work keep an object on a node that is in no hurry to lose it.
 const LONGEST_STRAGGLE: Duration = Duration::from_secs(300);
@@ -55,13 +55,20 @@ impl Stragglers {
 
 pub(super) struct Straggling {
     since: Instant,
+    /// How long its process took over the last look, or has taken so far.
+    backlog: Duration,
     _counted: Arc<()>,
 }
 
 impl Straggling {
     fn begin(all: &Stragglers, since: Instant) -> Self {
         gauge!("leasehold_stragglers").increment(1);
-        Self { since, _counted: all.count.clone() }
+        Self { since, backlog: Duration::ZERO, _counted: all.count.clone() }
+    }
+
+    /// In a swamped process no brief one could succeed, its callers would wait anyway, and only holds relieve it.
+    pub(super) fn trial(&self) -> Trial {
+        if self.backlog >= ASK_PATIENCE { Trial::LONGEST } else { Trial::brief_behind(self.backlog) }
     }
 }
 
@@ -74,6 +81,10 @@ impl Drop for Straggling {
 impl Grant {
     pub fn is_straggler(&self) -> bool {
         self.straggles_since().is_some()
+    }
+
+    pub(super) fn note_backlog(&self, backlog: Duration) {
+        self.state.lock().straggling.iter_mut().for_each(|it| it.backlog = backlog);
     }
 
     fn straggles_since(&self) -> Option<Instant> {
@@ -122,7 +133,9 @@ impl Stay<'_> {
             {
                 return;
             }
+            let asked = Instant::now();
             let look = timeout(ASK_PATIENCE, self.grant.look(self.host(), Duration::ZERO)).await;
+            self.grant.note_backlog(asked.elapsed());
             match look {
                 Ok(Some(Work::Background)) => has_seen_any = true,
                 // A call that happens to be in flight hides a timer, and so does a socket's Close.

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use leasehold_model::flaw;
 
-use super::WORK_LIMIT;
+use super::{WORK_LIMIT, grace::PROBES_A_CALL};
 
 /// A call that only waits for the store ends in this time, and an object that is then opened again has stalled for under 250 ms.
 const BRIEF: Duration = Duration::from_millis(150);
@@ -44,6 +44,12 @@ pub struct Trial {
 
 impl Trial {
     pub const BRIEF: Self = Self { longest: BRIEF, awaits_work: false };
+    pub const LONGEST: Self = Self { longest: WORK_LIMIT, awaits_work: true };
+
+    /// As brief as it can be in a process that takes this long to answer.
+    pub fn brief_behind(backlog: Duration) -> Self {
+        Self { longest: WORK_LIMIT.min(BRIEF + backlog * PROBES_A_CALL), ..Self::BRIEF }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +87,11 @@ impl Departure {
 
     pub fn hasten(&mut self, deadline: Instant) {
         self.deadline = self.deadline.min(deadline);
+    }
+
+    /// Whether it is too soon after a hold that was called off for another.
+    pub fn must_serve(&self, now: Instant) -> bool {
+        now < self.serves_until.min(self.deadline)
     }
 
     /// When the round began, before which work counts as old.

@@ -13,7 +13,7 @@ use super::{CALL_GRACE, DEADLINE, WORK_LIMIT};
 /// The part of the calls that must finish in one [`CALL_GRACE`] to earn the next.
 const PROGRESS: f32 = 0.1;
 /// A call gets as long as this many probes, since it may go through several objects and commits.
-const PROBES_A_CALL: u32 = 8;
+pub(super) const PROBES_A_CALL: u32 = 8;
 /// For the answers that were waiting with the probe.
 const AFTER_PROBE: Duration = Duration::from_millis(20);
 

@@ -21,6 +21,10 @@ export class Desk extends DurableObject {
     return this.state();
   }
 
+  spin() {
+    for (;;);
+  }
+
   confirm() {
     this.confirmed.resolve();
     return this.add();

@@ -136,25 +136,20 @@ async fn calls_payments_alarms_and_streams_outlast_the_move_of_their_shards() {
 }
 
 #[tokio::test]
-async fn an_heir_answers_though_the_old_owners_processes_stand_still() {
+async fn an_heir_answers_while_the_old_owners_process_is_in_a_loop() {
     let office = Office::with(2).await;
     let leaver = office.owner_after(&[]).await;
     let app = office.through(office.other_than(&[leaver]));
-    let lives = begin_payments(&app).await;
-    let runtimes = leaver.process.runtimes();
-    runtimes.iter().for_each(|runtime| runtime.pause());
-    office.empty(leaver).await;
-    assert_eq!(call(&app, "/new/add").await["count"], 1);
-    runtimes.iter().for_each(|runtime| runtime.resume());
-
-    confirm_payments(&app, &lives).await;
-    leaver.process.ended().await;
-    assert_all_paid(&app).await;
-    office.assert_nothing_was_cut();
+    let open_another = async {
+        office.empty(leaver).await;
+        assert_eq!(call(&app, "/new/add").await["count"], 1);
+    };
+    while_it_loops(leaver, app.get("/first/spin"), open_another).await;
+    assert_eq!(call(&app, "/first/add").await["count"], 2);
 }
 
 #[tokio::test]
-async fn a_databases_write_holds_up_no_shard_and_outlasts_the_move() {
+async fn a_databases_long_query_holds_up_no_shard() {
     let office = Office::with(2).await;
     let leaver = office.owner_after(&[]).await;
     let (account, heir) = (office.fleet.account().await, office.other_than(&[leaver]));
@@ -163,24 +158,26 @@ async fn a_databases_write_holds_up_no_shard_and_outlasts_the_move() {
     let code = "export default { fetch: async (request, env) => Response.json(await env.DB.prepare(await request.text()).first()) }";
     let writer = Script::new("writer", code).binding(json!({"type": "d1", "name": "DB", "id": id}));
     let app = App::new(&office.fleet.deploy(writer).await.host, vec![heir.address]);
-    let run = async |sql| app.post("/", sql).await.ok().json();
-    run("CREATE TABLE sold (seat)").await;
+    app.post("/", "CREATE TABLE sold AS SELECT 1 AS seat").await.ok();
 
-    let runtimes = leaver.process.runtimes();
-    let computed = || runtimes.iter().map(|it| it.cpu_seconds()).sum::<f64>();
-    let before = computed();
-    let drain = async {
-        let start = async || (computed() > before + 0.05).then_some(());
-        eventually("the write runs", start).await;
-        runtimes.iter().for_each(|runtime| runtime.pause());
-        office.empty(leaver).await;
-        sleep(PAST_LAST_ANSWERS).await;
-        runtimes.iter().for_each(|runtime| runtime.resume());
+    let endless =
+        "INSERT INTO sold WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+    while_it_loops(leaver, app.post("/", endless), office.empty(leaver)).await;
+    assert_eq!(app.post("/", "SELECT count(*) AS n FROM sold").await.ok().json()["n"], 1);
+}
+
+/// Checks that `meanwhile` ends before the node gives up on the process that the request has put in a loop.
+async fn while_it_loops(node: &Member, request: impl Future<Output = Reply>, meanwhile: impl Future) {
+    let runtimes = node.process.runtimes();
+    let before = Vec::from_iter(runtimes.iter().map(|it| it.cpu_seconds()));
+    let meanwhile = async {
+        let busy =
+            async || runtimes.iter().zip(&before).find(|(it, before)| it.cpu_seconds() > **before + 0.5);
+        let (process, _) = eventually("it loops", busy).await;
+        meanwhile.await;
+        assert!(process.is_running(), "the move waited for the loop");
     };
-    let slow = "INSERT INTO sold WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3000000) SELECT count(*) FROM n";
-    tokio::join!(run(slow), drain);
-    assert_eq!(run("SELECT count(*) AS n FROM sold").await["n"], 1);
-    office.assert_nothing_was_cut();
+    assert!(!tokio::join!(request, meanwhile).0.status.is_success());
 }
 
 #[tokio::test]
