@@ -359,7 +359,10 @@ impl HandOver {
             }
             Task::Look => {
                 (self.looks, self.look_at) = (self.looks + 1, None);
-                self.looked_for = MOST_FOR_LOOKS.min(self.looked_for + (now - self.task_began));
+                // The tidying after a call takes several of the process's turns, however long those are.
+                let most =
+                    if self.trial.is_some_and(|it| it.awaits_work) { WORK_LIMIT } else { MOST_FOR_LOOKS };
+                self.looked_for = most.min(self.looked_for + (now - self.task_began));
                 Stage::Finishing
             }
             Task::DropLaggards => {
@@ -511,12 +514,13 @@ mod tests {
     use super::*;
 
     /// How long an object stays whose background work lasts for so many looks, and whether that work is cut.
-    fn leave_with_background_work(look: Duration, lasts_for_looks: u32) -> (Duration, bool) {
+    fn leave_with_background_work(manner: Manner, look: Duration, lasts_for_looks: u32) -> (Duration, bool) {
         let start = Instant::now();
-        let (mut now, mut looks, mut hand_over) = (start, 0, HandOver::new(start, 0, Manner::Forced));
+        let (mut now, mut looks, mut hand_over) = (start, 0, HandOver::new(start, 0, manner));
         loop {
             let work = if looks <= lasts_for_looks { Work::Background } else { Work::None };
-            let facts = Facts { needed_since: Some(start), is_running: true, work, ..Facts::default() };
+            let needed_since = (manner == Manner::Forced).then_some(start);
+            let facts = Facts { needed_since, is_running: true, work, ..Facts::default() };
             match hand_over.next(now, facts) {
                 Action::Start(Task::Look) => {
                     (now, looks) = (now + look, looks + 1);
@@ -530,12 +534,20 @@ mod tests {
 
     #[test]
     fn a_slow_look_does_not_use_up_the_time_of_background_work() {
-        let (_, is_cut) = leave_with_background_work(Duration::from_millis(500), 3);
+        let (_, is_cut) = leave_with_background_work(Manner::Forced, Duration::from_millis(500), 3);
         assert!(!is_cut);
-        let (stayed, is_cut) = leave_with_background_work(Duration::from_millis(2), u32::MAX);
+        let (stayed, is_cut) = leave_with_background_work(Manner::Forced, Duration::from_millis(2), u32::MAX);
         assert!(is_cut && stayed < CALL_GRACE + Duration::from_millis(100), "{stayed:?}");
-        let (stayed, is_cut) = leave_with_background_work(Duration::from_secs(1), u32::MAX);
+        let (stayed, is_cut) = leave_with_background_work(Manner::Forced, Duration::from_secs(1), u32::MAX);
         assert!(is_cut && stayed < CALL_GRACE + MOST_FOR_LOOKS + Duration::from_secs(1), "{stayed:?}");
+    }
+
+    #[test]
+    fn a_long_trial_gives_background_work_its_turns_in_a_swamped_process() {
+        let (_, is_cut) =
+            leave_with_background_work(Manner::Trial(Trial::LONGEST), Duration::from_secs(1), 5);
+        assert!(!is_cut);
+        assert!(leave_with_background_work(Manner::Forced, Duration::from_secs(1), 5).1);
     }
 
     #[test]
