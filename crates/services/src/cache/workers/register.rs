@@ -13,6 +13,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use axum::Router;
 use futures::future::join_all;
+use leasehold_member::Patience;
 use leasehold_model::{Address, Epoch, NamespaceId, ObjectId, ObjectKey, Tick};
 use leasehold_native::{Failure, Place, Unserved};
 use leasehold_storage::Storage;
@@ -55,7 +56,8 @@ impl WorkersCache {
         let id = ObjectId(Sha256::digest(scope.function.0).into());
         let key = ObjectKey { kind: crate::kv::KIND, namespace: NamespaceId(scope.tenant.0), id };
         let (place, call) = (Place { shard: key.shard(scope.group), key }, (scope, errand));
-        self.node.on_owner(CALL, place, &call, |storage| self.clone().run(storage, place, call.clone())).await
+        let here = |storage| self.clone().run(storage, place, call.clone());
+        self.node.on_owner(CALL, Patience::LastAnswers, place, &call, here).await
     }
 
     pub(super) fn register_calls(&self) -> Router {
