@@ -52,6 +52,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Whole groups, balanced by measured CPU](whole-groups.md)
 - [How many groups, and starts in turn](group-size.md)
 - [Placing by demand](placing-by-demand.md)
+- [A controller that goes by delay](the-controller.md)
 
 ## Overload and sales
 
@@ -59,6 +60,10 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [The signal of delay](the-signal-of-delay.md)
 - [Work behind answers](work-behind-answers.md)
 - [Where a handler runs](where-a-handler-runs.md)
+- [No collapse](no-collapse.md)
+- [A swamped object](a-swamped-object.md)
+- [Waiting costs no place](waiting-costs-no-place.md)
+- [One event](one-event.md)
 - [A spike's first seconds](a-spikes-first-seconds.md)
 - [A slow object with impatient callers](busy-objects.md)
 - [Pacing calls for each process](pacing-a-process.md)
@@ -76,6 +81,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [An object's pending work](pending-work.md)
 - [Which calls a hand-over may hold](awaited-calls.md)
 - [Objects that leave one by one](leaving-one-by-one.md)
+- [Shards that leave at once](shards-leave-at-once.md), and [the objects that stay behind](stragglers.md)
 - [Posting grants](posting-grants.md)
 - [Alarms that end their process](alarms-that-end-their-process.md)
 
@@ -89,6 +95,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A plain call as one frame each way](one-frame-each-way.md)
 - [Twenty thousand sockets on a node](holding-sockets.md)
 - [WebSockets that outlive their object's process](sockets-that-move.md)
+- [Broadcasts](broadcasts.md)
 
 ## Processes
 
@@ -115,6 +122,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A service is one folder, and the core carries its records unread](one-way-to-add-a-service.md)
 - [R2's S3 API is a front on the binding's calls, and its rules run in the partitions](r2-outside-a-worker.md)
 - [A secrets store is one object, with a number in the catalog](secrets-store.md)
+- [Workers Cache](workers-cache.md)
 - [Loaded Workers run in their function's process, with no glue](worker-loader.md)
 - [A dispatched script is a function with a colon in its name](dispatch-namespaces.md)
 
@@ -122,6 +130,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 
 - [Deploys: one transaction, and files that the catalog can prove dead](deploys.md)
 - [Domains, routes and origins](domains-and-origins.md)
+- [Projects for `cf`](cf.md)
 - [Static assets: in the node, and in packs](static-assets.md)
 - [What Cloudflare's edge does, and workerd doesn't](standing-in-for-the-edge.md)
 - [A field that nothing reads is a warning](unread-fields.md)
@@ -162,6 +171,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [One region of 100 machines](one-region.md)
 - [A thousand nodes, and the way past them](a-thousand-nodes.md)
 - [Three regions of 100 machines](three-regions.md)
+- [The table at full size](the-full-size-table.md)
 
 ## Testing
 
