@@ -74,6 +74,7 @@ And the heir could log its adoption before the leader's decision is saved, but t
 ## What went wrong
 
 - **A bulk writer could starve other parties.** A full round left the rest out, and each heartbeat put them in the same order again. With an heir that had no room, they would have been dropped as silent. Found by reading. Now every party is in every round that it is due for.
+- **Rounds were sent as fast as they were answered.** A process's output with 256 parties took 290 µs of CPU at the two ends together, and a lone straggler's 6 µs, without the network. A process whose shards had gone to 47 heirs would have sent 47 messages for each call between its objects, on the node that was swamped. Rounds now have a pace.
 - **A slow note looked like a dead heir,** since the first round waited for it. It is now answered "not yet".
 - **A witness for stragglers' calls,** as stateless code needs without a lease, was tried in the simulation. Asked for each call in turn, it held calls for 1.4 s in a rolling restart. It is not needed, since a change asks the stragglers' nodes.
 

@@ -93,6 +93,11 @@ pub const PARTY_HEARTBEAT: Duration = Duration::from_millis(250);
 pub const PARTY_SILENCE: Duration = Duration::from_secs(4);
 /// Its process's outputs wait meanwhile. It outlasts a change of leader on a slow store.
 pub const PARTY_WITHOUT_OWNER: Duration = Duration::from_secs(15);
+/// What a round and each party with news in it take of a node's pace, which is several times their CPU.
+pub const ROUND_COST: Duration = Duration::from_micros(250);
+pub const REPORT_COST: Duration = Duration::from_micros(4);
+/// How far a node that has been quiet may go ahead of that pace.
+pub const ROUNDS_AHEAD: Duration = Duration::from_millis(20);
 
 // Commands
 

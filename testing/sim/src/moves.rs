@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use crate::{Cluster, CutKind, ProcessId, Side, executor::WORLD};
+use crate::{Cluster, CutKind, ProcessId, Side, dice::Dice, executor::WORLD};
 
 /// Long enough for a failover.
 const FAULT: Duration = Duration::from_secs(12);
@@ -57,6 +57,16 @@ fn drain(cluster: &Arc<Cluster>, node: ProcessId) {
 async fn drop_stragglers(cluster: &Cluster, Pair { old, heir }: Pair) -> Option<()> {
     let (node, _) = cluster.member(old).incarnation()?;
     cluster.on(heir, async move |member| member.incarnation().map(|it| it.1.drop_stragglers(node))).await?
+}
+
+/// Drains an owner every few seconds, whether or not the last has left.
+pub async fn keep_moving(cluster: Arc<Cluster>, dice: Dice, until: Duration) {
+    while cluster.sim.now() < until {
+        cluster.fill_seats();
+        let object = dice.within(0..cluster.shape.objects as u64) as usize;
+        dice.any(&cluster.owners(object)).into_iter().for_each(|owner| drain(&cluster, owner));
+        cluster.sim.sleep(dice.millis(300..4000)).await;
+    }
 }
 
 /// The heir drains at once, so that shards move on, or back, while their stragglers run.

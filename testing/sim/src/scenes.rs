@@ -6,8 +6,10 @@ use std::{sync::Arc, time::Duration};
 use leasehold_storage::Options;
 
 use crate::{
-    Clients, Cluster, CutKind, Lie, Report, Shape, Side, Sim, Violation, faults::LONGEST, moves,
-    seeded::converge,
+    Clients, Cluster, CutKind, Lie, Report, Shape, Side, Sim, Violation,
+    faults::LONGEST,
+    moves,
+    seeded::{converge, run_seed_with_moves},
 };
 
 /// Long enough for a failover.
@@ -41,6 +43,8 @@ pub enum Scene {
     DroppedUnheard,
     /// An old owner loses the store, while its own objects call its stragglers
     StragglersWithoutStore,
+    /// A seed's own shape and faults, while owners keep draining
+    MovesAmongFaults,
 }
 
 impl Scene {
@@ -68,6 +72,9 @@ impl Scene {
     }
 
     pub fn run(self, seed: u64) -> Result<Report, Violation> {
+        if matches!(self, Self::MovesAmongFaults) {
+            return run_seed_with_moves(seed);
+        }
         Sim::run(seed, async move |sim: Sim| {
             let cluster = Cluster::start(sim.clone(), self.shape()).await;
             // An unsaved write would hold the island's reads up, so there the writes begin later.
@@ -100,7 +107,9 @@ impl Scene {
                 let fold_interval = Duration::from_millis(200);
                 Shape { storage: Options { fold_interval, fold_slots: 4, ..Options::default() }, ..usual }
             }
-            Self::StrayDenials | Self::LeaderOnIsland | Self::SealOverwritten => usual,
+            Self::StrayDenials | Self::LeaderOnIsland | Self::SealOverwritten | Self::MovesAmongFaults => {
+                usual
+            }
             Self::SharedLogsSealed | Self::OnlyScribesLeft => {
                 Shape { nodes: 6, objects: 12, storage, ..usual }
             }
@@ -125,6 +134,7 @@ impl Scene {
             others
         };
         match self {
+            Self::MovesAmongFaults => {}
             Self::TwoMoves => moves::twice(cluster).await,
             Self::StruckMove => moves::under_blows(cluster).await,
             Self::DroppedUnheard => moves::drop_and_die(cluster).await,

@@ -16,7 +16,7 @@ use crate::{
     executor::WORLD,
     faults::{self, Fault},
     host::Call,
-    scribes, upgrade,
+    moves, scribes, upgrade,
 };
 
 const TORMENT: Duration = Duration::from_secs(30);
@@ -49,7 +49,12 @@ impl Report {
 }
 
 pub fn run_seed(seed: u64) -> Result<Report, Violation> {
-    Sim::run(seed, move |sim| run(sim, seed % 4 == 3))
+    Sim::run(seed, move |sim| run(sim, seed % 4 == 3, false))
+}
+
+/// The same while nodes keep draining and joining, so that most faults meet stragglers.
+pub(crate) fn run_seed_with_moves(seed: u64) -> Result<Report, Violation> {
+    Sim::run(seed, move |sim| run(sim, true, true))
 }
 
 pub(crate) fn draw_shape(sim: &Sim) -> Shape {
@@ -82,7 +87,7 @@ pub(crate) fn draw_shape(sim: &Sim) -> Shape {
     }
 }
 
-async fn run(sim: Sim, objects_call_each_other: bool) -> Report {
+async fn run(sim: Sim, objects_call_each_other: bool, keeps_moving: bool) -> Report {
     let (dice, shape) = (&sim.dice, draw_shape(&sim));
     let kinds: Vec<_> = (0..dice.within(1..6)).map(|_| dice.pick(&Fault::ALL)).collect();
     tracing::info!(?shape, ?kinds, "drawn");
@@ -96,6 +101,9 @@ async fn run(sim: Sim, objects_call_each_other: bool) -> Report {
     upgrade::roll(&cluster).await;
     let (end, tenants) = (sim.now() + TORMENT, Arc::new(Mutex::new(vec![0])));
     sim.spawn(WORLD, deploy(cluster.clone(), dice.fork(), tenants.clone(), end));
+    if keeps_moving {
+        sim.spawn(WORLD, moves::keep_moving(cluster.clone(), dice.fork(), end));
+    }
     let faults = faults::torment(&cluster, &kinds, end).await;
 
     tracing::info!("the faults stop");

@@ -202,17 +202,23 @@ async fn a_holder_that_may_not_straggle_is_waited_for_while_its_neighbour_serves
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_process_with_thousands_of_stragglers_asks_their_heir_once() {
+async fn a_process_with_thousands_of_stragglers_asks_their_heir_once_and_at_a_pace() {
     let fleet = Fleet::new(256);
     let objects = join_all((0..10_000).map(|number| fleet.straggler(place(number % 256, number)))).await;
     let process = fleet.old.storage.gate().joint();
     objects.iter().for_each(|object| process.enter(&object.gate()));
     fleet.hand_over(&fleet.old, &fleet.heir, &shards(0..256)).await;
     process.pass(None).await.unwrap();
+    sleep(ROUND_TRIP).await;
 
     let (before, began) = (fleet.network.messages.load(Relaxed), Instant::now());
     process.pass(None).await.unwrap();
     assert_eq!((fleet.network.messages.load(Relaxed) - before, began.elapsed()), (1, Duration::ZERO));
+
+    for _ in 0..1000 {
+        timeout(ROUND_TRIP / 4, process.pass(None)).await.unwrap().unwrap();
+    }
+    assert!(began.elapsed() > seconds(1), "{:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,6 +61,16 @@ pub struct Extent {
     asks: u64,
 }
 
+/// What the reports in a round add up to.
+#[derive(Default)]
+pub struct Load {
+    pub bytes: u64,
+    /// How many are more than a heartbeat.
+    pub with_news: u32,
+    /// The batch of this node's own log that the round must wait for.
+    pub follows: Option<Slot>,
+}
+
 #[derive(Default)]
 struct Queue {
     members: BTreeMap<ObjectKey, Weak<Grant>>,
@@ -170,12 +180,21 @@ impl Party {
         (epoch > queue.moved_from).then_some(epoch == queue.owner)
     }
 
-    /// Its part of a round, which has so many `bytes` so far. Then come what that covers, and what it must wait for here.
-    pub(super) fn report(&self, epoch: Epoch, bytes: &mut u64) -> (Report, Extent, Option<Slot>) {
+    /// Whether it has something to send, now that its shard's owner is at `epoch`.
+    pub(super) fn is_due_under(&self, epoch: Option<Epoch>) -> bool {
+        let mut queue = self.queue.lock();
+        queue.is_due |= epoch != Some(queue.owner);
+        queue.is_due
+    }
+
+    /// Its part of a round, and what that covers.
+    pub(super) fn report(&self, epoch: Epoch, load: &mut Load) -> (Report, Extent) {
         let mut queue = self.queue.lock();
         queue.is_due = false;
         let first = queue.passed.deeds.max(if epoch == queue.owner { queue.taken } else { 0 });
-        let before = *bytes;
+        load.with_news += u32::from(!queue.deeds.is_empty() || !queue.asks.is_empty());
+        load.follows = load.follows.max(queue.follows);
+        let (before, bytes) = (load.bytes, &mut load.bytes);
         let fits = |deed: &&Arc<Deed>| {
             let fits = *bytes < BATCH_BYTES || *bytes - before + deed.bytes() <= SHARE_BYTES;
             *bytes += if fits { deed.bytes() } else { 0 };
@@ -185,7 +204,7 @@ impl Party {
         let deeds = Vec::from_iter(unsent.take_while(fits).cloned());
         let through = first + deeds.len() as u64;
         let extent = Extent { deeds: through, asks: queue.asks_within(through) };
-        (Report { party: self.id, epoch, first, deeds }, extent, queue.follows)
+        (Report { party: self.id, epoch, first, deeds }, extent)
     }
 
     /// The owner at `epoch` has `count` deeds, after a round that covered `sent`. Gives what its gate is to be watched for.
