@@ -229,9 +229,10 @@ impl Cluster {
             dawdling: self.shape.dawdling,
             running: Arc::default(),
             stragglers: Arc::default(),
+            time_to_rest: Arc::default(),
             env,
         };
-        let (member, gauge) = (host.member.clone(), Gauge::new(self.sim.clone()));
+        let (member, gauge) = (host.member.clone(), Gauge::default());
         self.gauges.lock().insert(process, gauge.clone());
         let last = self.disks.lock().insert(seat, buckets.clone()).filter(|_| *self.keeps_disks.lock());
         match last.and_then(|last| last.note()) {
@@ -296,7 +297,7 @@ impl Cluster {
 
     /// For how long the node's objects keep it from releasing shards.
     pub fn set_time_to_rest(&self, node: ProcessId, time: Duration) {
-        *self.gauges.lock()[&node].time_to_rest.lock() = time;
+        *self.host(node).time_to_rest.lock() = time;
     }
 
     pub fn wall_ms(&self) -> u64 {

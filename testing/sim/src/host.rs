@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, future::OptionFuture};
 use leasehold_member::{Member, Miss, Owner};
 use leasehold_model::{Env, Epoch, Kind, ObjectKey, ShardId};
 use leasehold_storage::{Change, CommitError, Deposed, OpenError, OpenObject, PAGE_BYTES, Storage, Unsaved};
@@ -70,6 +70,8 @@ pub struct Host {
     pub dawdling: u64,
     pub running: Arc<Mutex<BTreeMap<(usize, Epoch), Inbox>>>,
     pub stragglers: Arc<Mutex<BTreeMap<usize, Inbox>>>,
+    /// If it isn't zero, objects that are opened can't straggle, and take this long to leave.
+    pub time_to_rest: Arc<Mutex<Duration>>,
 }
 
 impl Host {
@@ -147,7 +149,7 @@ impl Host {
         let (shard, key) = self.objects[number];
         let open = async {
             let object = storage.open(shard, key).await?;
-            if self.dice.per_mille(800) {
+            if self.dice.per_mille(800) && self.time_to_rest.lock().is_zero() {
                 object.allow_straggling();
             }
             Ok((object.read_files().await?.remove(FILE).unwrap_or_default(), object))
@@ -179,7 +181,11 @@ impl Host {
         loop {
             let (call, rumour, reply) = tokio::select! {
                 biased;
-                () = &mut wanted_back => break,
+                () = &mut wanted_back => {
+                    let time = Some(*self.time_to_rest.lock()).filter(|time| !time.is_zero());
+                    OptionFuture::from(time.map(|time| self.env.sleep(time))).await;
+                    break;
+                }
                 () = &mut straggled => break,
                 Some(next) = calls.recv() => next,
                 () = self.env.sleep(Duration::from_millis(800)) => break,

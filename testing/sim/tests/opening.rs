@@ -171,6 +171,7 @@ fn where_moves_are_dear_the_first_is_enough_with_or_without_word_of_the_queue() 
             scene.make_moves_dear();
             scene.tells_delay = tells_delay;
             let course = scene.open(crowd, 1.0).await;
+            assert!(course.heirs_at >= TIME_TO_REST.as_secs_f32(), "{course:?}");
             assert!(course.short_until <= 2.0 + TIME_TO_REST.as_secs_f32(), "{course:?}");
         });
     }
@@ -212,6 +213,8 @@ fn a_crowd_that_takes_ten_seconds_is_met_on_its_way() {
 fn the_heirs_of_an_owner_that_dies_before_any_move_can_serve_its_crowd() {
     play(0, async |mut scene| {
         let owner = scene.cluster.owners(0)[0];
+        // Otherwise its shards would have left by then.
+        scene.cluster.set_time_to_rest(owner, TIME_TO_REST);
         assert_eq!(scene.run(0.6, |_| CROWD).await.width, 1);
         scene.cluster.sim.kill(owner);
         let course = scene.run(8.0, |_| CROWD).await;
