@@ -41,6 +41,8 @@ Written before the code.
 | | An object moves with a batch on its way | The list waits for that count, and each socket's number on it includes gathered messages |
 | | The glue sends to a socket that the owner has yet to seat | Its messages wait at the owner. A seat that is forgotten can't be taken later |
 | | The handler's process was given a greeting before the client was handed over | The entry keeps all that it has given, and starts again |
+| | A socket hears broadcasts before it has joined its new process, and that process then writes what it had queued | Anything that workerd has queued makes later messages marked. From the call until its answer, gathered messages wait |
+| | Its entry asks again, after it has been sent some | A seat that has had a message can't be taken twice, and the object's next list leaves it out |
 | The user's code | A handler that filters messages is bypassed | Only the very socket that came from the stub, never accepted, has a ticket. A copied header is removed |
 | | The object sees its feed | It is left out of `getWebSockets()`, and its events reach no handler |
 | | A buffer is changed after `send` | It is copied at once, and compared at each later `send` |

@@ -111,10 +111,12 @@ pub struct StartedCall {
     is_nested: bool,
     shard: ShardId,
     /// Until it responds, the calls that its object makes are timed as part of it.
-    running: Running,
+    running: Option<Running>,
     is_fetch: bool,
     /// The call, if it asks for a WebSocket.
     pub upgrade: Option<Box<ObjectCall>>,
+    /// Whether it joins a socket of a crowd again, and has yet to be made. `object` then leads nowhere.
+    pub is_early: bool,
 }
 
 /// Starts a call on an object of this node. On an error, it has not run.
@@ -171,7 +173,11 @@ async fn try_to_start(
     }
     let switch = node.switches.to(node, visit.process().id(), visit.process().version());
     let recipient = Recipient::Object { class: visit.class(), id: key.id };
+    let is_early = call.rejoins.as_ref().is_some_and(|it| !it.is_due && visit.seat_of(&it.id).is_some());
     let dial = async {
+        if is_early {
+            return Ok(Some((crate::pipe::pipe(&Default::default(), None).0, None)));
+        }
         leasehold_timing::enter(Phase::Gate);
         let frames = first.frames_for(Some(&*visit.gate())).await?;
         leasehold_timing::enter(Phase::Pacing);
@@ -192,7 +198,7 @@ async fn try_to_start(
             leasehold_timing::run_as(leasehold_timing::Caller::Object(visit.process().version().tenant, key));
         let object = switch.dial(recipient, call.cf.as_deref(), &mut frames, Some(visit.gate()))?;
         turn.sent(&switch);
-        Ok(Some((object, running)))
+        Ok(Some((object, Some(running))))
     };
     let object = tokio::select! {
         biased;
@@ -201,6 +207,7 @@ async fn try_to_start(
     };
     Ok(object.map(|(object, running)| StartedCall {
         running,
+        is_early,
         shard: call.shard,
         object,
         visit,
@@ -229,7 +236,7 @@ impl StartedCall {
         let callee = self.caller.as_ref().map(|_| self.visit.agent().clone());
         let await_callee = |due| callee.as_ref().map(|callee| callee.await_until(due));
         let (cut, visit, responding) = (self.visit.cut(), Mutex::new(self.visit), Notify::new());
-        let mut running = Some(self.running);
+        let mut running = self.running;
         let (has_sent, is_lingering, streaming) =
             (AtomicBool::new(false), AtomicBool::new(false), Notify::new());
         let began = Instant::now();

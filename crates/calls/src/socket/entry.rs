@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
 use leasehold_member::Venue;
+use leasehold_model::Format;
 use leasehold_runtime::Visitor;
 use leasehold_streams::websocket::Message;
 use metrics::counter;
@@ -13,8 +14,8 @@ use tokio::{
 };
 
 use super::{
-    BEHIND, DELIVERY_PATIENCE, MOVED, NOT_KEPT, REJOIN_PATIENCE, Rejoining, SERVICE_RESTART, far::Far, host,
-    junction::Junction, peek_answer,
+    BEHIND, DELIVERY_PATIENCE, MOVED, NOT_KEPT, OVERLOAD_PAUSE, REJOIN_PATIENCE, Rejoining, SERVICE_RESTART,
+    far::Far, host, junction::Junction, opening, peek_answer,
 };
 use crate::{
     CallsNode,
@@ -30,8 +31,6 @@ use crate::{
     },
 };
 
-/// An object that is overloaded is asked again, well before it gives its sockets up.
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 /// For a client to answer a Close. Hanging up sooner could reset its connection before it has read that.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -139,11 +138,34 @@ impl Entry {
         Box::pin(far.finish(junction)).await;
     }
 
+    /// It carries no message, and a process lets a socket be joined only once. So it can be tried again.
     async fn rejoin(&self, id: &str, junction: &mut Junction, far: &mut Far) -> Result<Owner, Failure> {
+        loop {
+            match self.try_to_rejoin(id, junction, far).await {
+                Err(failure)
+                    if [Failure::OVERLOADED, Failure::LOST].contains(&failure) || failure.is_reset() =>
+                {
+                    sleep(OVERLOAD_PAUSE).await;
+                }
+                rejoined => return rejoined,
+            }
+        }
+    }
+
+    async fn try_to_rejoin(
+        &self,
+        id: &str,
+        junction: &mut Junction,
+        far: &mut Far,
+    ) -> Result<Owner, Failure> {
         let (spoken, received) = (Notify::new(), junction.received);
+        let call = async {
+            let _turn = self.node.returns.take_turn(self.call.key(), spoken.notified()).await;
+            Box::pin(self.call_again(id, received)).await
+        };
         let listen = async {
             loop {
-                if !junction.callee.has_taken_all() || junction.caller.has_left {
+                if junction.has_news_for_callee() {
                     spoken.notify_one();
                 }
                 far.exchange(junction).await;
@@ -151,38 +173,43 @@ impl Entry {
         };
         let owner = tokio::select! {
             biased;
-            owner = self.find_again(id, received, spoken.notified()) => owner?,
+            owner = call => owner?,
             never = listen => never,
         };
+        junction.begin_line();
+        let may_hurry = self.node.member.format() >= Format::V0_6;
+        let answered = self.unless_lost(&owner, await_answer(junction, &owner.0, far, may_hurry)).await;
+        junction.take_gathered(owner.0.tray()).and(answered)?;
         junction.join(REQUEST, &owner.0.receive_as_sent().await?.frames, owner.0.tray())?;
         Ok(owner)
     }
 
-    async fn find_again(&self, id: &str, received: u64, has_spoken: impl Future) -> Result<Owner, Failure> {
-        let _turn = self.node.returns.take_turn(self.call.key(), has_spoken).await;
-        Box::pin(self.call_again(id, received)).await
-    }
-
     async fn call_again(&self, id: &str, received: u64) -> Result<Owner, Failure> {
         let mut call = self.call.clone();
-        call.rejoins = Some(Box::new(Rejoining { id: id.into(), received }));
-        let (line, sender) = pipe(&self.backlog, None);
-        sender.send(&mut socket::rejoin(id)).await;
-        let first = line.receive_opening().await?;
-        let owner = loop {
-            match caller::start(&self.node, &call, &line, &first).await {
-                // It carries no message, and a process lets a socket be joined only once.
-                Err(failure)
-                    if [Failure::OVERLOADED, Failure::LOST].contains(&failure) || failure.is_reset() =>
-                {
-                    sleep(OVERLOAD_PAUSE).await;
-                }
-                callee => break self.reach(callee?, REQUEST, received),
+        call.rejoins = Some(Box::new(Rejoining { id: id.into(), received, is_due: false }));
+        let (line, _sender, first) = opening(id, &self.backlog).await?;
+        Ok(self.reach(caller::start(&self.node, &call, &line, &first).await?, REQUEST, received))
+    }
+}
+
+/// A crowd's owner spreads broadcasts to a socket long before it is that socket's turn to join the process.
+async fn await_answer(
+    junction: &mut Junction,
+    owner: &Line,
+    far: &mut Far,
+    mut may_hurry: bool,
+) -> Result<(), Failure> {
+    loop {
+        if junction.has_news_for_callee() && std::mem::take(&mut may_hurry) {
+            owner.send(&mut socket::hurry()).await;
+        }
+        tokio::select! {
+            biased;
+            answer = owner.peek(|frames| socket::answer(frames, REQUEST, false)) => {
+                return if let Answer::Socket(_) = answer? { Ok(()) } else { Err(NOT_KEPT) };
             }
-        };
-        match self.unless_lost(&owner, peek_answer(&line, &owner.0, REQUEST, false)).await? {
-            Answer::Socket(_) => Ok(owner),
-            Answer::Other => Err(NOT_KEPT),
+            () = far.exchange(junction) => {}
+            () = owner.tray().filled() => junction.take_gathered(owner.tray())?,
         }
     }
 }

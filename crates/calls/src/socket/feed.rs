@@ -6,14 +6,13 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use leasehold_objects::Company;
 
-use super::{NOT_KEPT, Rejoining, audience::Audience, batch::Batch, host, peek_answer};
+use super::{NOT_KEPT, Rejoining, audience::Audience, batch::Batch, host, opening};
 use crate::{
     CallsNode,
     backlog::Backlog,
     callee,
     failure::Failure,
     line::Line,
-    pipe::pipe,
     trunk::ObjectCall,
     wire::{
         self, build,
@@ -30,11 +29,11 @@ pub fn is_feed(id: &str) -> bool {
 }
 
 /// Opens a feed if the object has enough sockets, and none yet. `call` is that of one of them.
-pub fn open_if_due(node: &Arc<CallsNode>, company: &Company, call: ObjectCall) {
+pub fn open_if_due(node: &Arc<CallsNode>, company: &Company, call: &ObjectCall) {
     if company.needs_feed()
         && let Some(number) = company.shared::<Audience>().begin_feed()
     {
-        leasehold_tasks::spawn(run(node.clone(), company.clone(), call, number));
+        leasehold_tasks::spawn(run(node.clone(), company.clone(), call.clone(), number));
     }
 }
 
@@ -67,15 +66,14 @@ async fn carry(
     id: &str,
 ) -> Result<(), Failure> {
     (call.nested, call.caller, call.cf) = (false, None, None);
-    call.rejoins = Some(Box::new(Rejoining { id: id.into(), received: 0 }));
+    call.rejoins = Some(Box::new(Rejoining { id: id.into(), received: 0, is_due: true }));
     let backlog = node.backlogs.of_namespace(call.key().namespace);
-    let (far, near) = pipe(&backlog, None);
-    near.send(&mut socket::rejoin(id)).await;
-    let first = far.receive_opening().await?;
+    let (far, near, first) = opening(id, &backlog).await?;
     let started = callee::start(node, &call, &far, &first).await.or(Err(NOT_KEPT))?;
     host(node, started, far, REQUEST, 0);
-    let (nobody, _there) = pipe(&backlog, None);
-    let Answer::Socket(_) = peek_answer(&nobody, &near, REQUEST, false).await? else { return Err(NOT_KEPT) };
+    let Answer::Socket(_) = near.peek(|frames| socket::answer(frames, REQUEST, false)).await? else {
+        return Err(NOT_KEPT);
+    };
     take_batches(audience, &near, &backlog).await
 }
 

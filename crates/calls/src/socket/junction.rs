@@ -162,6 +162,16 @@ impl Junction {
         }
     }
 
+    /// Gathered messages belong to another line from now on.
+    pub fn begin_line(&mut self) {
+        self.read = 0;
+        self.behind_bytes -= self.early.drain(..).map(|it| it.message.weight()).sum::<usize>();
+    }
+
+    pub fn has_news_for_callee(&self) -> bool {
+        !self.callee.has_taken_all() || self.caller.has_left
+    }
+
     /// Puts a new callee in the place of the last, and sends it what that one did not take. `frames` have its `startWebSocket`.
     pub fn join(&mut self, request: u32, frames: &[u8], tray: &Tray) -> Result<(), Failure> {
         self.caller.askers.iter_mut().for_each(|asker| *asker = None);
@@ -169,8 +179,6 @@ impl Junction {
         let (start, export) = socket::accept(frames, &mut self.callee.out)?;
         (self.requests.1, self.start, self.callee.target) =
             (request, Some(start), Some(Pipelined::Export(export)));
-        self.read = 0;
-        self.behind_bytes -= self.early.drain(..).map(|it| it.message.weight()).sum::<usize>();
         let repeated = self.untaken.iter().take(flaw("socket-repeats-message").into());
         for message in repeated.chain(&self.untaken).skip(flaw("socket-drops-message").into()) {
             self.callee.send(Payload::from_message(message));

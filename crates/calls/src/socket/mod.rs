@@ -13,6 +13,7 @@
 
 mod audience;
 mod batch;
+mod early;
 mod entry;
 mod far;
 mod feed;
@@ -34,8 +35,10 @@ pub use self::{
     spread::{Outlet, Spread, Tray},
 };
 use crate::{
+    backlog::Backlog,
     failure::Failure,
-    line::Line,
+    line::{Line, Opening},
+    pipe::pipe,
     wire::{
         self,
         socket::{self, Answer, Event},
@@ -54,6 +57,8 @@ const SERVICE_RESTART: u16 = 1012;
 const DELIVERY_PATIENCE: Duration = Duration::from_secs(30);
 /// Twice the longest that an object may stall, since a crowd returns in turns.
 const REJOIN_PATIENCE: Duration = Duration::from_secs(30);
+/// An object that is overloaded is asked again, well before it gives its sockets up.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
 /// A socket is closed if a broadcast finds this much of earlier ones waiting for it.
 const MOST_BEHIND_BYTES: usize = 16 << 20;
 
@@ -63,6 +68,17 @@ pub struct Rejoining {
     pub id: String,
     /// How many of the object's messages the entry has.
     pub received: u64,
+    /// Whether it is the owner's own call, which is to reach the process now.
+    #[serde(skip)]
+    pub is_due: bool,
+}
+
+/// A call that joins the socket `id`, as if it had come on a line. The other end of that must be kept.
+async fn opening(id: &str, backlog: &Backlog) -> Result<(Line, Line, Opening), Failure> {
+    let (line, sender) = pipe(backlog, None);
+    sender.send(&mut socket::rejoin(id)).await;
+    let first = line.receive_opening().await?;
+    Ok((line, sender, first))
 }
 
 /// Waits for the answer to an upgrade, and leaves it to be received. A caller that gives up first gets [`Answer::Other`].

@@ -22,7 +22,7 @@ use super::{
     BEHIND, MOVED, NOT_KEPT,
     audience::{Audience, Place},
     batch::{self, Batch},
-    feed, peek_answer,
+    early, feed, peek_answer,
 };
 use crate::{
     CallsNode,
@@ -42,7 +42,11 @@ pub fn host(node: &Arc<CallsNode>, call: StartedCall, entry: Line, request: u32,
     // A task of its own takes less memory than the one that started the call.
     let seating = Box::new(call);
     leasehold_tasks::spawn(async move {
-        let failure = match Box::pin(seat(&node, seating, &entry, request, sent)).await {
+        let seated = async {
+            let (call, place) = early::listen(&node, seating, &entry).await?;
+            Box::pin(seat(&node, call, place, &entry, request, sent)).await
+        };
+        let failure = match seated.await {
             Ok(seated) => seated.relay(&entry).await,
             Err(failure) => failure,
         };
@@ -63,6 +67,7 @@ struct Seated {
 async fn seat(
     node: &Arc<CallsNode>,
     call: Box<StartedCall>,
+    early_place: Option<Place>,
     entry: &Line,
     request: u32,
     sent: u64,
@@ -113,7 +118,10 @@ async fn seat(
         _ = closed.set(visit.count_as_closed()());
         None
     } else {
-        Some(Arc::new(seat.and_then(|seat| audience.take_seat(seat.parse().ok()?)).ok_or(NOT_KEPT)?))
+        let number = seat.and_then(|seat| seat.parse().ok()).ok_or(NOT_KEPT)?;
+        // The object may have moved on meanwhile, and lists such a socket only if it was sent nothing.
+        let place = early_place.filter(|place| place.is_at(&audience, number));
+        Some(Arc::new(place.or_else(|| audience.take_seat(number)).ok_or(NOT_KEPT)?))
     };
     let counter = Arc::new(Counter {
         id: id.clone(),
@@ -136,7 +144,7 @@ async fn seat(
         place.open(outlet);
         object.set_gate(Arc::new(SeatGate(guest.gate(), place.clone())));
         if let Some(call) = upgrade.filter(|_| node.member.format() >= Format::V0_6) {
-            feed::open_if_due(node, &counter.company, *call);
+            feed::open_if_due(node, &counter.company, &call);
         }
     }
     Ok(Seated { guest, object, counter, _going, _closed: closed })
@@ -227,7 +235,7 @@ impl Counter {
                     self.count_inward(&ready, delivery);
                 }
                 batch = entry.receive_as_sent() => match batch {
-                    Ok(batch) => for frame in wire::frames(&batch.frames) {
+                    Ok(batch) => for frame in wire::frames(&batch.frames).filter(|frame| !socket::is_hurry(frame)) {
                         let is_answer = self.count_answer(frame);
                         has_ended |= !is_answer && Payload::of(frame).is_none_or(Payload::is_close);
                         if is_answer { &mut ready } else { &mut held }.extend_from_slice(frame);

@@ -21,6 +21,7 @@ pub mod id {
     pub const SOCKET: u32 = super::http::id::CONTEXT + 1;
     pub const START: u32 = super::http::id::END + 1;
     pub const MESSAGES: std::ops::Range<u32> = START + 1..START + 1 + (1 << 29);
+    pub const HURRY: u32 = MESSAGES.end;
 }
 
 /// Has the id of a hibernatable socket. `glue/calls/hibernation.js` writes it in a response, and reads it in a request.
@@ -49,6 +50,17 @@ pub fn rejoin(id: &str) -> BytesMut {
         &RequestHead { method: 0, url: "http://socket/".into(), headers, cf: None, follows: false },
         &[],
     )
+}
+
+/// An entry's word to an owner that a socket which waits to be joined again has something to deliver. Sent from format 5.
+pub fn hurry() -> BytesMut {
+    let mut frame = BytesMut::new();
+    build::finish(&mut frame, id::HURRY, false);
+    frame
+}
+
+pub fn is_hurry(frame: &[u8]) -> bool {
+    matches!(Message::parse(frame), Ok(Message::Finish { question, .. }) if question.value == id::HURRY)
 }
 
 pub enum Answer {

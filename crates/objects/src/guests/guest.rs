@@ -44,6 +44,16 @@ impl Visit {
         is_expected
     }
 
+    /// Where the glue has seated a socket that it expects, if it gathers for that.
+    pub fn seat_of(&self, id: &str) -> Option<u64> {
+        self.guests().state.lock().seats.get(id).copied()
+    }
+
+    /// Keep the result while the socket that this call joins is still coming.
+    pub fn keep_returning(&self) -> Option<Arc<()>> {
+        self.returning.clone()
+    }
+
     /// Tells whether the object is being stopped. The end of a socket is then none of its own doing.
     pub fn watch_stopping(&self) -> impl Fn() -> bool + Send + Sync + use<> {
         let guests = self.guests().clone();
@@ -93,6 +103,7 @@ impl Objects {
             }
             state.process = Some(visit.placement().host().files_to_keep.clone());
             state.expected.remove(&id);
+            state.seats.remove(&id);
             state.joined.insert(id.clone(), wire);
             if is_first {
                 guests.changed.notify_waiters();

@@ -18,7 +18,7 @@ mod list;
 
 use std::{
     any::Any,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -104,6 +104,8 @@ struct State {
     joined: BTreeMap<String, Arc<dyn Wire>>,
     /// Those from its last process that have yet to be joined, with how many messages each had been sent.
     expected: BTreeMap<String, u64>,
+    /// Their seats, if it has had a feed from its start.
+    seats: HashMap<String, u64>,
     /// Whether the glue has made a feed that the node has yet to ask for.
     has_early_feed: bool,
     /// Whether one has come back since [`Guests::take_absent`] was last called.
@@ -147,6 +149,7 @@ impl Guests {
     pub fn expect(&self, GuestList { list, sent }: &GuestList, has_feed: bool, process: Arc<()>) {
         let mut state = self.state.lock();
         (state.process, state.has_early_feed) = (Some(process), has_feed);
+        state.seats = list.sockets.iter().filter(|_| has_feed).map(|it| it.id.clone()).zip(0..).collect();
         state.expected = list.sockets.iter().map(|it| it.id.clone()).zip(sent.iter().copied()).collect();
     }
 

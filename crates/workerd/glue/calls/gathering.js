@@ -70,6 +70,8 @@ export class Seat {
   /** @type {Audience["turn"]} The last that sent to it. */
   turn;
   isGathered = false;
+  /** Whether it has yet to join this process. The node can already spread to it. */
+  isExpected = false;
 
   /**
    * @param {Audience} audience
@@ -192,7 +194,7 @@ export function gather(seat, socket, message) {
   const turn = audience.turn ?? beginTurn(audience);
   if (seat.turn !== turn) {
     // Broadcasts would otherwise pile up in this process for a slow reader who comes first.
-    seat.isGathered = turn.sockets++ >= FIRST_SOCKETS || ((seat.turn?.sockets ?? 0) > FIRST_SOCKETS && bufferedIn(socket) > 0);
+    seat.isGathered = turn.sockets++ >= FIRST_SOCKETS || seat.isExpected || ((seat.turn?.sockets ?? 0) > FIRST_SOCKETS && bufferedIn(socket) > 0);
     seat.turn = turn;
   }
   if (!seat.isGathered) return false;

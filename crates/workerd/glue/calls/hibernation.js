@@ -246,7 +246,7 @@ export function seatGuests(ctx, key) {
     const [request, response, timeoutMs] = room.settings;
     if (typeof request === "string") ctx.setWebSocketAutoResponse(new AutoResponse(request, response));
     if (timeoutMs) ctx.setHibernatableWebSocketEventTimeout(timeoutMs);
-    room.guests.forEach(({ id, tags, attachment }) => {
+    room.guests.forEach(({ id, seat, tags, attachment }) => {
       const { 0: far, 1: near } = new Pair();
       try {
         if (attachment) writeAttachment(near, decode(attachment));
@@ -255,6 +255,7 @@ export function seatGuests(ctx, key) {
         return forgetSockets(key, [id]);
       }
       native.accept(ctx, near, [TAG + id, ...tags]);
+      seats.set(near, seat);
       room.expected.set(id, far);
     });
     room.audience.hasAutoResponse = typeof request === "string";
@@ -279,7 +280,9 @@ export function upgrade(ctx, request, handle) {
   if (id !== null) {
     const webSocket = rooms.get(key)?.expected.get(id);
     rooms.get(key)?.expected.delete(id);
-    const headers = { [SOCKET_HEADER]: id, [SEAT_HEADER]: `${guests.get(id)?.seat.number}` };
+    const seat = guests.get(id)?.seat;
+    if (seat) seat.isExpected = false;
+    const headers = { [SOCKET_HEADER]: id, [SEAT_HEADER]: `${seat?.number}` };
     return new Response(null, webSocket ? { status: 101, webSocket, headers } : { status: 410 });
   }
   const answer = handle();
@@ -430,6 +433,7 @@ export function expectSockets(key, { settings, sockets, hasFeed = false }) {
   for (const { id, about } of sockets) {
     const [tags, attachment, answeredAt] = parse(about);
     const guest = Object.assign(addGuest(room, id, tags), { answeredAt });
+    guest.seat.isExpected = true;
     describe(guest, attachment);
     room.expected.set(id, undefined);
     if (guest.attachment === undefined) forgetSockets(key, [id]);

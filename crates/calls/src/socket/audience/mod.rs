@@ -270,6 +270,15 @@ impl Place {
         self.edit(|seat, _, _| seat.outlet = Some(outlet));
     }
 
+    /// Gathered messages wait until it is opened again.
+    pub fn close(&self) {
+        self.edit(|seat, _, _| seat.outlet = None);
+    }
+
+    pub fn is_at(&self, audience: &Arc<Audience>, number: u64) -> bool {
+        Arc::ptr_eq(&self.audience, audience) && self.number == number
+    }
+
     /// How many gathered messages it has been sent. Nothing, if it has been cut or some are waiting.
     pub fn count(&self) -> Option<u64> {
         let state = self.audience.state.lock();
@@ -302,10 +311,15 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         let state = &mut *self.audience.state.lock();
-        state.waiting -= state.seats.remove(&self.number).map_or(0, |seat| seat.waiting.len());
-        // Nothing is to be kept of what the glue sends until it has heard.
-        if state.has_feed && state.seats.len() < MOST_SEATS / 2 {
-            state.seats.insert(self.number, Seat { cut_after: Some(0), ..Seat::default() });
+        let Some(seat) = state.seats.remove(&self.number) else { return };
+        state.waiting -= seat.waiting.len();
+        // It can be taken again only if it has been sent nothing, and no more is to be kept for it.
+        if seat.gathered > 0 || !seat.waiting.is_empty() || seat.cut_after.is_some() {
+            if state.seats.len() < MOST_SEATS / 2 {
+                state.seats.insert(self.number, Seat { cut_after: Some(0), ..Seat::default() });
+            } else {
+                state.sound_from = state.sound_from.max(self.number.saturating_add(1));
+            }
         }
         state.sweep();
     }

@@ -27,15 +27,18 @@ enum Step {
     /// workerd writes what is first in the socket's queue, or in the feed's.
     WriteOwn,
     WriteBatch,
+    /// The socket takes its seat before its call has reached the process, which the next step is.
+    Listen,
+    Join,
     Seat,
     PassOwn,
     PassBatch,
     TakeGathered,
 }
 
-const STEPS: [Step; 9] = {
+const STEPS: [Step; 11] = {
     use Step::*;
-    [EndTurn, WriteOwn, WriteBatch, Seat, PassOwn, PassBatch, TakeGathered, Send, Gather]
+    [EndTurn, Join, WriteOwn, WriteBatch, Seat, PassOwn, PassBatch, TakeGathered, Listen, Send, Gather]
 };
 
 type Gathering = (u64, bool, Vec<String>);
@@ -50,7 +53,10 @@ struct World {
     own_read: VecDeque<String>,
     batches_read: VecDeque<Gathering>,
     audience: Arc<Audience>,
+    /// It is present once its line's messages are noted.
     place: Option<Place>,
+    early_place: Option<Place>,
+    is_joined: bool,
     inbox: Arc<Inbox>,
     junction: Junction,
 }
@@ -82,6 +88,8 @@ impl World {
             batches_read,
             audience,
             place,
+            early_place: None,
+            is_joined: false,
             inbox,
             junction,
         }
@@ -115,6 +123,15 @@ impl World {
                 self.batches = number;
                 is_marked.then(|| self.mark());
             }
+            Step::Listen if !self.is_joined => {
+                self.early_place.insert(self.audience.take_seat(0)?).open(Outlet::Here(self.inbox.clone()));
+            }
+            Step::Join => {
+                self.is_joined = true;
+                self.early_place.as_ref()?.close();
+            }
+            Step::Listen => {}
+            Step::WriteOwn | Step::Seat if !self.is_joined => {}
             Step::WriteOwn => {
                 let text = self.own_read.push_back_mut(self.own_queue.pop_front()?);
                 self.place.as_ref()?.note(marker(text.as_bytes(), ID));
@@ -123,7 +140,7 @@ impl World {
                 self.audience.note_batch(self.batches_read.push_back_mut(self.feed_queue.pop_front()?).0)
             }
             Step::Seat => {
-                let place = self.audience.take_seat(0)?;
+                let place = self.early_place.take().or_else(|| self.audience.take_seat(0))?;
                 self.own_read.iter().for_each(|text| place.note(marker(text.as_bytes(), ID)));
                 place.open(Outlet::Here(self.inbox.clone()));
                 self.place = Some(place);
@@ -160,7 +177,7 @@ proptest! {
     fn a_socket_gets_its_messages_in_order(steps in prop::collection::vec(prop::sample::select(&STEPS[..]), 0..80)) {
         let mut world = World::new();
         steps.iter().for_each(|step| _ = world.take(*step));
-        for step in STEPS[..7].repeat(3 * steps.len()) {
+        for step in STEPS[..8].repeat(3 * steps.len()) {
             world.take(step);
         }
         prop_assert_eq!(world.heard(), world.sent);

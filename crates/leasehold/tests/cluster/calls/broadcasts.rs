@@ -103,6 +103,15 @@ async fn each_socket_hears_all_of_its_frames_in_order_and_then_its_close() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_that_is_on_its_way_back_from_a_deploy() {
+    let (fleet, app, mut sockets) = crowd(2, 30, &["plain"]).await;
+    for version in 2..6 {
+        fleet.deploy(stages(version)).await;
+        improvise(&app, &mut sockets, version).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_crowd_misses_no_broadcast_through_deploys_and_a_drain() {
     let (mut fleet, app, mut sockets) = crowd(1, 60, &["plain"]).await;
     let (first, is_over) = (app.get("/a/announce/0").await.json().as_u64().unwrap(), Cell::new(false));
