@@ -15,8 +15,8 @@ use super::{Fleet, Region, delays::delay_at, gather::Gathering};
 
 /// The seconds for which a node may have twice the bar's delay, in a region where nothing has moved.
 const PATIENCE: f32 = 1.0;
-/// Patience has doubled once a region has lately shed one node's shards, and this part of all. It grows with the square.
-const RESTLESS: f32 = 0.04;
+/// Patience has doubled once a region has lately shed two nodes' shards, and this part of all. It grows with the square.
+const RESTLESS: f32 = 0.03;
 const LATELY: Duration = Duration::from_secs(60);
 /// Debt grows by no more than this a second, so that one bad moment is not enough.
 const STEEPEST: f32 = 4.0;
@@ -70,13 +70,14 @@ impl Balancer {
             let (region, moves) = (&fleet.map.nodes[&node].region, fleet.moves.len());
             let shed = self.shed.entry(region.clone()).or_default();
             let Region { shards, nodes, .. } = fleet.regions[region];
-            if debt >= PATIENCE * (1.0 + (*shed / shards / (1.0 / nodes + RESTLESS)).powi(2)) {
+            let patience = PATIENCE * (1.0 + (*shed / shards / (2.0 / nodes + RESTLESS)).powi(2));
+            if debt >= patience {
                 lagging.extend((cause == Cause::Cores).then_some(node));
                 if fleet.is_still(node) && tries.next().is_some() {
                     fleet.shed(node, cause);
                     // If nothing could go, others have their turn.
                     if fleet.moves.len() == moves {
-                        self.debts.remove(&(node, cause));
+                        self.debts.entry((node, cause)).and_modify(|debt| debt.seconds = patience / 2.0);
                     }
                 }
                 let spans = fleet.moves[moves..].iter().flat_map(|planned| &planned.spans);
@@ -102,8 +103,9 @@ impl Balancer {
                 let debt = before.remove(&(node, cause)).unwrap_or(Debt { seconds: 0.0, at });
                 let passed = (at - debt.at).as_secs_f32().min(PATIENCE);
                 // What a move itself costs the taker is not held against it, or the group would be passed on and on.
-                let is_over = times_bar > 1.0 && !fleet.usages.is_resting(fleet.now, node);
+                let (is_over, is_resting) = (times_bar > 1.0, fleet.usages.is_resting(fleet.now, node));
                 let seconds = match is_over {
+                    true if is_resting => debt.seconds,
                     true => debt.seconds + (times_bar - 1.0).min(STEEPEST) * passed,
                     false => debt.seconds * (-passed / PATIENCE).exp(),
                 };

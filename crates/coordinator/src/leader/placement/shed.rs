@@ -116,12 +116,13 @@ impl Fleet<'_> {
         let most = (their_delay / MARGIN).min(if is_overloaded { self.bar(donor) } else { TARGET });
         let outlook = |node: Incarnation| {
             let tally = &self.tallies[&node];
-            // It may take several groups in one plan, while it can start them soon.
-            let is_free = self.is_still(node) || (tally.arriving > 0.0 && !tally.is_releasing);
+            // What an earlier plan gave it is not in its tally of work, and may be starting still.
+            let is_taking_up = tally.arriving == 0.0 && !self.is_still(node);
+            let earlier = if is_taking_up { tally.cores * TAKE_UP_SECONDS / 4.0 } else { 0.0 };
             let delay_with = |cpu: f32| delay_at(tally.needed_with(cpu)) + self.delays.slowness(node);
-            let work = || tally.arriving + self.work(donor, group, shards.len(), node);
+            let work = || earlier + tally.arriving + self.work(donor, group, shards.len(), node);
             (node != donor
-                && is_free
+                && !tally.is_releasing
                 && tally.arriving / tally.cores < TAKE_UP_SECONDS / 2.0
                 && !self.is_strained(node)
                 && (may_merge || !self.runs_group(node, group))

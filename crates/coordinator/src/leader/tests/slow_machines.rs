@@ -164,6 +164,19 @@ fn slow_machines_are_emptied_and_stay_so_when_others_take_their_place() {
 }
 
 #[test]
+fn a_machine_that_turns_slow_just_after_another_does_not_wait_for_the_takers_to_rest() {
+    for moves in [CHEAP, DEAR] {
+        let mut region = Region::new(6, 150.0, moves, 1);
+        region.run(30);
+        region.rob([1], 0.7);
+        region.run(1);
+        region.rob([1, 4], 0.7);
+        region.run(4 + moves.take as u32);
+        assert_eq!(region.shards_of([1, 4]), 0, "{moves:?}");
+    }
+}
+
+#[test]
 fn nothing_moves_for_a_delay_that_a_move_would_not_end() {
     let causes: [(_, fn(&mut Region)); 4] = [
         ("the whole region is slow", |region| region.rob(0..12, 0.4)),
