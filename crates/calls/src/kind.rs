@@ -1,4 +1,4 @@
-//! The [`Kind`] of a call on an object: an RPC's method, or the route of a `fetch`.
+//! The [`Kind`] of a call: an RPC's method, or the route of a `fetch`.
 
 use leasehold_turns::Kind;
 

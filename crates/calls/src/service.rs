@@ -16,6 +16,7 @@ use leasehold_runtime::{
     Hop, Request, Requester, Response, RunError, choose_version,
     config::{CF_HEADER, STUB_PROXY, channel_service},
 };
+use leasehold_turns::Kind;
 use parking_lot::Mutex;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -24,6 +25,7 @@ use crate::{
     CallsNode, awaited,
     destination::{Props, Service},
     failure::{Failure, Severity},
+    kind,
     line::{Line, Progress},
     order::Turn,
     wire::workerd::{Recipient, request_head},
@@ -32,27 +34,34 @@ use crate::{
 /// Cloudflare's limit on the functions that run for one request.
 const DEEPEST: u8 = 32;
 
-/// Each tenant's calls that have no answer yet. They pass no ingress, so nothing else bounds them.
+/// Each tenant's calls that have no answer yet, by kind and in all. They pass no ingress, so nothing else bounds them.
 #[derive(Default)]
-pub struct Unanswered(Mutex<HashMap<TenantId, u32>>);
+pub struct Unanswered(Mutex<HashMap<Tally, u32>>);
 
-struct Counted<'a>(&'a Unanswered, TenantId);
+type Tally = (TenantId, Option<Kind>);
+
+struct Counted<'a>(&'a Unanswered, [Tally; 2]);
 
 impl Unanswered {
-    fn count(&self, tenant: &Tenant) -> Result<Counted<'_>, Failure> {
-        let mut counts = self.0.lock();
-        let count = counts.entry(tenant.id).or_default();
-        if *count >= tenant.limits.concurrent_requests {
+    /// One kind may have only half, so that long polls leave room for the call that releases them.
+    fn count(&self, tenant: &Tenant, kind: Kind) -> Result<Counted<'_>, Failure> {
+        let (mut counts, tallies) = (self.0.lock(), [(tenant.id, Some(kind)), (tenant.id, None)]);
+        let [of_kind, in_all] = tallies.map(|tally| counts.get(&tally).copied().unwrap_or(0));
+        if of_kind.max(in_all / 2) >= tenant.limits.concurrent_requests {
             return Err(Failure::BACKLOG);
         }
-        *count += 1;
-        Ok(Counted(self, tenant.id))
+        tallies.into_iter().for_each(|tally| *counts.entry(tally).or_default() += 1);
+        Ok(Counted(self, tallies))
     }
 }
 
 impl Drop for Counted<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().entry(self.1).and_modify(|count| *count -= 1);
+        let mut counts = self.0.0.lock();
+        for tally in self.1 {
+            let others = counts.remove(&tally).filter(|count| *count > 1);
+            counts.extend(others.map(|count| (tally, count - 1)));
+        }
     }
 }
 
@@ -81,7 +90,7 @@ pub async fn call(
             "Subrequest depth limit exceeded. Workers are calling each other in a loop.",
         ));
     }
-    let mut counted = Some(node.unanswered.count(&tenant)?);
+    let mut counted = Some(node.unanswered.count(&tenant, kind::of(&first.frames))?);
 
     // Assets are served by the node, which speaks HTTP only as HTTP. A process that has the binding
     // turns the call into that, and sends it to `fetch_with_assets`.

@@ -3,8 +3,8 @@
 //! | Where | A turn is | Parties | Their lanes |
 //! | --- | --- | --- | --- |
 //! | A node's door | A request that runs | Tenants | Functions, by the first part of the path |
-//! | A caller, for each owner and tenant | A call that is sent and has not started | One | Objects |
-//! | A busy object | A call that is being handed to its process | Handlers, and other objects | One |
+//! | A caller, for each owner and tenant | A call that is sent and has not started | Handlers, and objects | Each object's kinds of call |
+//! | A busy object | A call that is being handed to its process | One | Kinds of call |
 //!
 //! Turns are shared evenly among parties, and a party's among its lanes. A burst waits in order and is served whole.
 //! Nothing tells it from an overload but that waiting stops paying: waiters are *lost*, as their callers leave or their

@@ -1,6 +1,6 @@
 // A room that others wait on. /polls/COUNT and /streams/COUNT each wait with that many calls, and count how they ended.
 
-import { DurableObject } from "cloudflare:workers";
+import { DurableObject, WorkerEntrypoint } from "cloudflare:workers";
 
 const ROWS = "WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM c WHERE x < 20000) SELECT count(*) FROM c";
 
@@ -40,6 +40,20 @@ export class Room extends DurableObject {
   }
 }
 
+export class Gateway extends WorkerEntrypoint {
+  poll() {
+    return this.env.ROOMS.getByName("room").poll();
+  }
+
+  waiting() {
+    return this.env.ROOMS.getByName("room").waiting();
+  }
+
+  release() {
+    return this.env.ROOMS.getByName("room").release();
+  }
+}
+
 const CALLS = {
   polls: (room) => room.poll(),
   fetches: async (room) => (await room.fetch("http://room/poll")).text(),
@@ -51,9 +65,7 @@ let refused = 0;
 export default {
   async fetch(request, env) {
     const [, what, count] = new URL(request.url).pathname.split("/");
-    const room = () => env.ROOMS.getByName("room");
-    if (what === "poll") return new Response(await room().poll());
-    if (what === "stream") return room().fetch("http://room/stream");
+    const room = () => env.GATEWAY ?? env.ROOMS.getByName("room");
     if (what === "post") return room().fetch("http://room/poll", { method: "POST" });
     if (what === "refused") return Response.json(refused);
     if (what === "inOrder") {

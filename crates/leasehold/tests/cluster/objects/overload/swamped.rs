@@ -50,6 +50,17 @@ async fn long_polls_and_streams_do_not_keep_out_the_write_that_releases_them() {
     }
 }
 
+/// They are as many as one kind may have unanswered on a node.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_long_polls_through_a_service_binding() {
+    let (fleet, _) = room().await;
+    let gateway = json!({"type": "service", "name": "GATEWAY", "service": "room", "entrypoint": "Gateway"});
+    let app = fleet.deploy(Script::new("front", CODE).binding(gateway)).await.via(0);
+    let waiting = wait_with(&app, "polls", 1, 2048).await;
+    assert_eq!(call(&app, "/release").await, 2048);
+    all_are_released(waiting, 2048).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn past_the_limit_it_is_new_waiters_that_are_refused() {
     let ((fleet, app), mut waiting) = (room().await, Vec::new());
