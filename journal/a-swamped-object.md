@@ -1,0 +1,90 @@
+# A swamped object
+
+## The problem
+
+One seat map of 50 KB served 3,500 reads a second on three nodes of 3 cores, and 1,740 to 2,144 when 20,000 came. Holds then took 4.2 to 4.5 s instead of 15 ms, and 76 to 87% needed a retry.
+Its thread computed for 35% of the time, waited for a core for 25%, and slept for 38%. With answers of 20 B it served 7,900, and 4,748 of 20,000.
+
+The aims: 90% of the peak at ten times the capacity, a p99 of 250 ms for a rare kind of call, each stub's order kept, and 1,000 saved writes a second beside 2,000 reads at a p99 of 100 ms.
+
+## How each change could break a promise
+
+| Promise | The danger | Why it holds |
+| --- | --- | --- |
+| Order on a stub | Kinds take turns, so a `hold` passes an earlier `read` | A stub's next call leaves its caller only once the last has started. So a stub has at most one call in any of these queues |
+| At most once | A call is refused after its process has it | Every new refusal comes before the call is dialled. The door's comes before the handler |
+| The gate | The capture library changes a socket | Only its size. Nothing is read or sent on another path |
+| A hand-over's wait is bounded | Two batches double what stands in a process | They are sized together, to the 30 ms that one was |
+| No deadlock through nested calls | A call waits for a turn to open an object, behind its own caller | Only outside calls take those turns, and an opening that takes 50 ms gives its turn back |
+| A burst is served whole | The door throttles a patient crowd | Only a refusal begins that, and an object refuses only once callers leave or 8,192 wait |
+| One object can't stop its neighbours | The door throttles a URL that leads to many objects | Only requests that share every part which the refused ones share, and only if the node was short of cores when it began. **Objects that are chosen by a cookie or a body are held back together.** The door did that to them before, for as long as its cores were full |
+
+## Why the thread slept
+
+A study guessed that each batch waited for the last one's ping. Reading the code gave two more suspects: an object's eight turns, each of which takes a trip through the node's queue of tasks, and the wait for a kept session.
+
+So a node was built to show which of those it was in, and a sampler noted that whenever the thread was asleep (the commit "Experiment: show why a swamped object's thread sleeps, with a switch for each remedy").
+These are release builds on three nodes of 3 cores of an idle AMD EPYC, with S3 Express's delays, one run of 5 s each. Kinds already took turns. The figures are shares of all the time.
+
+| Answers; offered a second | Variant | Served | Ping | Session | Turns | No call waits | Sleeps a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 50 KB; 20,000 | As before | 3,495 | 0.29 | 0.11 | 0 | 0 | 647 |
+| | Turns for a whole batch | 3,049 | 0.30 | 0.08 | 0.01 | 0 | 699 |
+| | Two batches at a time | 3,479 | 0.06 | 0.38 | 0.01 | 0 | 741 |
+| | Both | 3,259 | 0.07 | 0.38 | 0.01 | 0 | 663 |
+| | Both, and no wait for a session | 2,928 | 0.31 | 0 | 0.04 | 0 | 624 |
+| 20 B; 40,000 | As before | 7,659 | 0.07 | 0.02 | 0.19 | 0.09 | 284 |
+| | Turns for a whole batch | 7,919 | 0.09 | 0.02 | 0.07 | 0.26 | 183 |
+| | Two batches at a time | 7,903 | 0 | 0.01 | 0.07 | 0.29 | 213 |
+| | Both | 8,017 | 0 | 0.02 | 0.04 | 0.35 | 184 |
+| | Both, and the door's throttle | 8,926 | 0 | 0.03 | 0.04 | 0.30 | 192 |
+| | That, with batches of up to 512 | 9,126 | 0 | 0.05 | 0.04 | 0.29 | 157 |
+
+**With large answers all three guesses were wrong.** Each remedy only moved the sleep to another column. The clue was the last one: 650 sleeps a second for 12 batches, or one for every five answers.
+`strace` showed workerd offering 17 MB to its socket, which took 219,264 bytes each time. It then slept until the node had read them, and on a full node that takes a millisecond or two. The ping's answer and the word that a session had opened
+stood behind those 17 MB, so the node saw only that the process was slow to answer.
+
+With small answers the eight turns were the largest cause, and the ping the next. Mending both raised what was served by only 5%, since the door then let too few requests in.
+
+## What was built
+
+| Change | By itself |
+| --- | --- |
+| **Kinds take turns,** for credit and at the object. A kind is an RPC's method, or a route | With a lane for each kind at the door too, a hold's p50/p99 beside 20,000 reads of 50 KB was 96/400 ms, and 34/72 beside 40,000 of 20 B |
+| **The answers' socket grows** to 4 MB once it has been filled. Only its sender can ask for that, so the capture library does | See below |
+| **Batches count bytes too,** at 4 ns each. 512 answers of 50 KB ahead of a hold are 100 ms, though the process spent 50 on them | Not measured apart |
+| **An object has turns for its share of a batch,** and not eight | 3%, above |
+| **Two batches at a time** while calls are cheap | 3%, above |
+| **The door throttles a swamped URL** | 11% with 20 B. With 50 KB, refusals that had cost a handler's run fell from 3,327 a second to 115, and handlers' cores from 3.0 to 1.2 |
+| **A call takes its turn before its object is opened** | It is for moves: a queued call to a new cart no longer makes an object to hand over |
+
+### The throttle's first form kept too long a queue
+
+It let in 1.125 requests for each answer, and none for a refusal, as the throttle on forwarding does. An object whose reads take 350 µs then served 2,783 of 30,000 a second, which is 98% of its peak. But reads took 645 ms, and a hold's p99 was 505.
+The object's queue had left its overload, so nothing was refused while the queue grew back to its callers' patience. We take the holds' tail to be the thousands of refusals that then came at once.
+
+So a call that has queued for 100 ms now lets in only 0.875. That is the wait for credit or a turn alone. The whole time until a call starts would include the trip to another region, which no throttle can shorten, and it would have shut the URL for good.
+
+The owner's own node sees the longest queue, since the others' credit stands ahead of its calls. So it refuses the most, which also leaves its cores to the object.
+
+### Wrong guesses in the pace
+
+| Guess | What a test on paused time showed |
+| --- | --- |
+| Each batch can be sized from its own ping | One that was sent alone doubled, and so did the next: 46 ms stood in the process. They are now sized together |
+| A crowd's batches will grow | With eight turns the process always kept up, so it got no ping, and the batch and the turns stayed at eight. Calls that have no turn now count as unstarted |
+| The ping can be sent by a task of its own | That task may run after the next batch has been sent. Read from the code, and not seen |
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| Handlers at a lower priority than objects | The node's delay is measured at the node's priority, so it would no longer show what handlers wait |
+| Reading a process's answers in the node's own lane of tasks | That lane wakes another thread for each task, which every calm call would pay for |
+| Several connections to one process | A kept session, and the order of an object's events, belong to one |
+| Refusing by the length of the queue | A patient burst is served whole on Cloudflare, and here |
+| Batches of up to 512 | 2% in one run, and twice as much behind a crowd whose calls turn dear |
+
+## Measured
+
+MEASURED
