@@ -283,9 +283,16 @@ impl StartedCall {
             };
             tokio::join!(become_socket, end_promise).0
         };
+        let (join, crowd) = (pin!(caller.join(&self.object, note)), visit.lock().crowd());
+        let join = async {
+            match crowd {
+                Some(crowd) => Box::pin(crowd.behind_others(join)).await,
+                None => join.await,
+            }
+        };
         let failure = tokio::select! {
             biased;
-            failure = caller.join(&self.object, note) => failure,
+            failure = join => failure,
             () = cut => Failure::RESET,
             never = linger => never,
             never = awaited::pass_on(self.caller.as_deref(), await_callee) => match never {},

@@ -54,3 +54,4 @@ pub use guests::{Company, Delivery, Guest, Tally, Wire};
 pub use objects::{Objects, Options, StartError};
 pub use pace::Connection;
 pub use visit::{Caller, Knock, Refusal, Turn, TurnedAway, Visit};
+pub use waiting::Waiting;
