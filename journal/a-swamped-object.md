@@ -87,4 +87,4 @@ The owner's own node sees the longest queue, since the others' credit stands ahe
 
 ## Measured
 
-MEASURED
+One object took 500, 1,000 and 2,000 saved writes a second beside 2,000 reads of 20 B with a write p99 of 30, 113 and 35 ms, on the idle machine, in one run of the experiment's build. Its thread was 43% busy.

@@ -40,9 +40,28 @@ A kind is an RPC's method, or a `fetch`'s route and whether it reads. The count 
 | A stated limit refuses, and doesn't reset | The process is killed before the limit | 20,000 streams took 2,014 MB, and the watchdog killed at 2,432, since an answered call had no allowance. Those past the first 256 now have one |
 | A hand-over ends | It waits for more calls | Slow calls from outside get 0.4 s, however many they are |
 
+## The write is answered last
+
+With no place in its way, the write that released 20,000 polls still took 0.65 to 0.70 s. Its object makes all their answers first, and the write's then stood behind 20,000 tasks on the node, and behind their answers in the handlers' processes.
+
+So a call that joins over 1,024 of its kind is relayed in turns. Whenever it is woken it waits for one of 64, and goes once more through the node's queue of tasks. The write's answer has at most about 1,400 ahead of it.
+An answer then joins the gate later, which can only make it wait for more commits.
+
 ## Measured
 
-MEASURED
+Development builds, with two nodes sharing 3 cores of a busy machine, S3 Express's delays, and a raised limit at the door. The polls have no timers, since workerd allows an object 10,000.
+
+| Waiting | Relayed | The write, s | Waiters hear, p50/p99 in s | The object's CPU, s | Its process, MB |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 polls | At once | 0.70; 0.65; 0.70 | 0.76/1.27; 0.79/1.22; 0.88/1.34 | 0.41 to 0.52 | 839 |
+| | In turns | **0.37; 0.48** | 0.79/1.30; 0.81/1.33 | 0.41 to 0.46 | 839 |
+| 20,000 streams | At once | 1.81 | 1.63/1.99 | 1.37 | 2,014 |
+| | In turns | **1.04** | 1.33/1.63 | 1.14 | 1,265 |
+| 32,000 streams | In turns | 2.50 | 3.0/3.5 | 2.52 | 3,185 |
+
+Of the 32,000, 30,256 opened and 1,744 were refused. All that opened heard.
+
+**Streams miss the aim of 0.5 s.** The object's own thread needs about 60 µs for each, and workerd sends nothing until it has done them all. What would mend that is what broadcasts have: the glue gathers like writes, and the node spreads them.
 
 ## Found on the way
 
