@@ -164,19 +164,17 @@ async fn a_stored_object_whose_process_cannot_start_is_refused_after_one_try() {
     assert_eq!(call_past_the_budget().await, (json!({ "error": error, "retryable": true }), 1));
 }
 
+/// `overload::swamped` has the limit at which calls are refused.
 #[tokio::test]
-async fn a_flooded_object_refuses_calls_as_overloaded_and_runs_each_of_the_rest_once() {
+async fn an_object_that_is_flooded_with_slow_calls_refuses_none_and_runs_each_once() {
     let (_cluster, app) = start(1, things(1)).await;
     let long = call(&app, "/hot/flood/1500/slowly/10000");
-    let late = async {
-        let refused = async || call(&app, "/hot/flood/1/describe").await.get("overloaded").cloned();
-        eventually("the object refuses calls", refused).await;
+    let meanwhile = async {
+        assert_eq!(call(&app, "/hot/flood/1/describe").await, json!({ "ran": 1 }));
         assert_eq!(call(&app, "/neighbour/add").await, 1);
     };
-    let (tally, ()) = tokio::join!(long, late);
-    let count = |outcome: &str| tally[outcome].as_u64().unwrap_or(0);
-    assert_eq!(count("ran") + count("overloaded"), 1500, "{tally}");
-    assert_eq!(call(&app, "/hot/describe").await["count"], count("ran"));
+    assert_eq!(tokio::join!(long, meanwhile).0, json!({ "ran": 1500 }));
+    assert_eq!(call(&app, "/hot/describe").await["count"], 1500);
 }
 
 #[tokio::test]

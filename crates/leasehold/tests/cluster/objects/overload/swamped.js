@@ -67,6 +67,7 @@ export default {
     const [, what, count] = new URL(request.url).pathname.split("/");
     const room = () => env.GATEWAY ?? env.ROOMS.getByName("room");
     if (what === "post") return room().fetch("http://room/poll", { method: "POST" });
+    if (what === "neighbour") return Response.json(await env.ROOMS.getByName("other").release());
     if (what === "refused") return Response.json(refused);
     if (what === "inOrder") {
       const stub = room();

@@ -78,6 +78,7 @@ async fn past_the_limit_it_is_new_waiters_that_are_refused() {
     })
     .await;
     assert!(refused >= 700, "{refused}");
+    assert_eq!(call(&app, "/neighbour").await, 0);
     assert_eq!(call(&app, "/release").await, 31_000 - refused);
     all_are_released(waiting, 5000).await;
     assert_eq!(late.await.unwrap().json()["overloaded"], refused);
