@@ -165,8 +165,9 @@ async fn try_to_start(
     })?;
     still_wanted(began, from, first)?;
     // A WebSocket never ends.
-    if call.nested && is_upgrade {
+    if is_upgrade {
         visit.end_promise();
+        visit.count_as_upgrade();
     }
     if call.rejoins.as_ref().is_some_and(|socket| !visit.expects(&socket.id, socket.received)) {
         return Err(Miss::Failed(socket::NOT_KEPT));

@@ -258,14 +258,21 @@ impl Recall<'_> {
     async fn at_rest(&self) -> Result<Held, Deposed> {
         let Self { shared, node, storage, workload, began } = *self;
         let first = BTreeSet::from_iter(recalled(&self.view(), node).into_iter().map(|(shard, _)| shard));
-        let has_waited = self.view().map.format() < Format::V0_6;
+        let stops = || until(&shared.wish, |wish| *wish == Intent::Drain);
+        let work = async {
+            tokio::select! {
+                biased;
+                // A node that stops has waited already.
+                () = stops() => true,
+                () = workload.finish_work(first.iter().copied().collect()) => false,
+            }
+        };
         let all_back = shared.env.timeout(LONGEST_STRAGGLING, storage.until_all_back(&first));
         let is_hurried = tokio::select! {
             biased;
             () = self.until_unfit() => true,
-            // A node that stops has waited already, unless it could count on leaving stragglers.
-            () = until(&shared.wish, |wish| *wish == Intent::Drain), if has_waited || !self.can_serve() => true,
-            _ = join(workload.finish_work(first.iter().copied().collect()), all_back) => false,
+            () = stops(), if !self.can_serve() => true,
+            (has_stopped, _) = join(work, all_back) => has_stopped,
         };
         let view = self.view();
         let mut held = recalled(&view, node);

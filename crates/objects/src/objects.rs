@@ -147,6 +147,7 @@ impl Objects {
 
     /// Waits for the work that all objects have now, before the node hands them over.
     pub async fn finish_work(&self) {
+        self.node.stragglers.stop_began.get_or_init(Instant::now);
         let grants = self.node.grants.lock().values().cloned().collect();
         finish_work_of(grants, WORK_PATIENCE).await;
     }

@@ -30,7 +30,7 @@ use leasehold_control::wire::Defect;
 use leasehold_ingress::{Ingress, Listeners, Locator};
 use leasehold_logbook::Logbook;
 use leasehold_member::{Member, NodeConfig};
-use leasehold_model::Format;
+use leasehold_model::flaw;
 use leasehold_objects::{Objects, handover::WORK_BEFORE_MOVE};
 use leasehold_peer::control_router;
 use leasehold_runtime::Runtimes;
@@ -223,8 +223,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let leave = async {
         tracing::info!("draining; a second signal stops at once");
         let hand_over = async {
-            // From format 5, its objects do their work after their shards have gone.
-            let waits = !settings.dev && member.format() < Format::V0_6;
+            // Work could go on behind the move. But the heirs and the coordinators may be about to stop too.
+            let waits = !settings.dev && !flaw("drains-at-once");
             let work = async {
                 tokio::select! {
                     () = objects.finish_work(), if waits => {}

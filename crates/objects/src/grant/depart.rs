@@ -104,13 +104,13 @@ impl Stay<'_> {
 
     /// The hand-over for an object that is wanted elsewhere now. `None` unless it is departing, and may still take calls here.
     pub fn first_trial(&self) -> Option<Manner> {
-        let has_time = !self.time_for_work().is_zero();
+        let (has_time, spares_background) = (!self.time_for_work().is_zero(), self.spares_background_work());
         let state = self.grant.state.lock();
         let may_stay = state.is_departing()
             && state.ajar.is_some()
             && state.sent_off.is_none_or(|it| Instant::now() < it);
         let trial = state.straggling.as_ref().map_or(Trial::BRIEF, Straggling::trial);
-        (may_stay && has_time).then_some(Manner::Trial(trial))
+        (may_stay && has_time).then_some(Manner::Trial(Trial { spares_background, ..trial }))
     }
 
     /// From now on. A later change of the catalog may shorten a departure.
@@ -148,15 +148,28 @@ impl Stay<'_> {
             };
             self.grant.note_backlog(asked.elapsed());
             let Some((doing, work)) = found else { return at_once(departure) };
-            if doing != Doing::Nothing && staying.is_none() {
+            // An `[onHibernate]` that has yet to run looks the same, so one that is in use is tried first.
+            let has_timers = work == Work::Background
+                && self.spares_background_work()
+                && (self.grant.has_timers() || !self.is_in_use());
+            if (doing != Doing::Nothing || has_timers) && staying.is_none() {
                 let awaiting = self.agent.get().map(|it| it.await_until(departure.deadline() + WORK_LIMIT));
                 staying = Some((awaiting, self.host().crowd.count_staying()));
                 self.grant.state.lock().serves_on = true;
             }
+            if has_timers {
+                sleep(CHECK_EVERY / 2).await;
+                continue;
+            }
             match departure.next(Instant::now(), doing) {
                 Step::Serve(until) => sleep_until(until.min(Instant::now() + CHECK_EVERY).into()).await,
                 Step::BeginRound => self.grant.state.lock().open_calls.begin_round(),
-                Step::Try(trial) => return Manner::Trial(trial),
+                Step::Try(trial) => {
+                    return Manner::Trial(Trial {
+                        spares_background: self.spares_background_work(),
+                        ..trial
+                    });
+                }
                 Step::Force => return Manner::Forced,
                 Step::Pause if self.is_in_use() => return at_once(departure),
                 Step::Pause if self.close(turnover) => {
@@ -212,7 +225,7 @@ impl Stay<'_> {
     }
 
     /// Whether a caller, a socket or an alarm would soon need it in its next process.
-    fn is_in_use(&self) -> bool {
+    pub(super) fn is_in_use(&self) -> bool {
         let is_visited = |closed, state: &State| state.visits > state.promised_calls + closed;
         is_visited(self.guests.closed(), &self.grant.state.lock())
             || self.until_alarm().is_some_and(|time| time < LEAST_ALARM_NOTICE)

@@ -135,7 +135,10 @@ impl Stay<'_> {
                     () = self.grant.attention.notified() => {}
                     () = sleep_until(until.unwrap_or(now).into()), if until.is_some() => {}
                 },
-                Action::CallOff => return Outcome::CalledOff,
+                Action::CallOff => {
+                    self.grant.note_called_off(facts.work);
+                    return Outcome::CalledOff;
+                }
                 Action::Done { keep_files } => {
                     let shelf = progress.shelf.lock().take();
                     let mut kept = shelf.map(|shelf| Kept { object: self.object.clone(), shelf });

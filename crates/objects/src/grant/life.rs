@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Grant, Phase, Placement, Size, kept::Kept, leave::Outcome, work::Renewals};
+use super::{Grant, Phase, Placement, Size, depart::CHECK_EVERY, kept::Kept, leave::Outcome, work::Renewals};
 use crate::{
     Refusal, disk_shares,
     doors::can_call,
@@ -239,7 +239,9 @@ impl<'a> Stay<'a> {
                 Outcome::CalledOff => {
                     counter!("leasehold_object_hand_overs_called_off_total").increment(1);
                     let departure = departure.get_or_insert_with(|| self.new_departure());
-                    departure.called_off(Instant::now(), began.elapsed());
+                    // Only a hold shows that the timers of an object which is never without a call have ended.
+                    let least = if self.grant.has_timers() { CHECK_EVERY } else { Duration::ZERO };
+                    departure.called_off(Instant::now(), began.elapsed().max(least));
                     self.grant.state.lock().serves_on = true;
                 }
                 Outcome::Left(kept) => return kept,

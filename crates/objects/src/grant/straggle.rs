@@ -2,8 +2,8 @@
 //! commits, and it leaves by itself, as in a deploy.
 //!
 //! ```text
-//! release ── the heir has adopted ── background work has had its time ── it departs ──▶ the heir opens it
-//!                                                                            └─ idle: closed ── called, asleep, or its turn ──▶
+//! release ── the heir has adopted ── it departs ──▶ the heir opens it
+//!                                        └─ idle: closed ── called, asleep, or its turn ──▶
 //! ```
 //!
 //! No call is held before the heir could answer it. Idle objects leave slowly, since each abort takes their process over a
@@ -13,7 +13,7 @@ use std::{
     convert::Infallible,
     future::pending,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -27,7 +27,6 @@ use super::{
     Grant,
     depart::{ASK_PATIENCE, CHECK_EVERY},
     life::Stay,
-    work::LOOKS,
 };
 use crate::handover::{Trial, WORK_BEFORE_MOVE, WORK_PATIENCE, Work};
 
@@ -45,6 +44,8 @@ pub struct Stragglers {
     count: Arc<()>,
     turn: tokio::sync::Mutex<()>,
     pub is_node_strained: AtomicBool,
+    /// When a node that is stopping began to wait for its objects' work.
+    pub stop_began: OnceLock<Instant>,
 }
 
 impl Stragglers {
@@ -57,13 +58,15 @@ pub(super) struct Straggling {
     since: Instant,
     /// How long its process took over the last look, or has taken so far.
     backlog: Duration,
+    /// Whether its last trial was called off for background work.
+    has_timers: bool,
     _counted: Arc<()>,
 }
 
 impl Straggling {
     fn begin(all: &Stragglers, since: Instant) -> Self {
         gauge!("leasehold_stragglers").increment(1);
-        Self { since, backlog: Duration::ZERO, _counted: all.count.clone() }
+        Self { since, backlog: Duration::ZERO, has_timers: false, _counted: all.count.clone() }
     }
 
     /// In a swamped process no brief one could succeed, its callers would wait anyway, and only holds relieve it.
@@ -87,6 +90,14 @@ impl Grant {
         self.state.lock().straggling.iter_mut().for_each(|it| it.backlog = backlog);
     }
 
+    pub(super) fn note_called_off(&self, work: Work) {
+        self.state.lock().straggling.iter_mut().for_each(|it| it.has_timers = work == Work::Background);
+    }
+
+    pub(super) fn has_timers(&self) -> bool {
+        self.state.lock().straggling.as_ref().is_some_and(|it| it.has_timers)
+    }
+
     fn straggles_since(&self) -> Option<Instant> {
         self.state.lock().straggling.as_ref().map(|it| it.since)
     }
@@ -98,9 +109,15 @@ impl Stay<'_> {
         self.object.left_behind().await;
         let since = Instant::now();
         self.grant.state.lock().straggling = Some(Straggling::begin(&self.node.stragglers, since));
+        let time_a_look = async {
+            if self.is_in_use() {
+                _ = timeout(ASK_PATIENCE, self.grant.work(self.host(), Duration::ZERO)).await;
+                self.grant.note_backlog(since.elapsed());
+            }
+        };
         let send_off = async {
             // If its gate fails, the object is wanted back.
-            _ = tokio::join!(self.object.gate().pass(), self.finish_background_work());
+            _ = tokio::join!(self.object.gate().pass(), time_a_look);
             self.grant.send_off(self.host(), since + self.time_to_straggle());
         };
         Box::pin(send_off).await;
@@ -116,34 +133,24 @@ impl Stay<'_> {
         }
     }
 
-    /// What is left of a straggler's time for background work.
+    /// What is left of a straggler's time for background work. `None` if a deploy waits for it, which spares none once the object is called.
     pub fn time_for_background_work(&self) -> Option<Duration> {
-        let is_hurried = self.node.stragglers.is_node_strained.load(Relaxed);
-        let time = if is_hurried { WORK_BEFORE_MOVE } else { WORK_PATIENCE };
-        Some(time.min(self.time_to_straggle()).saturating_sub(self.grant.straggles_since()?.elapsed()))
+        let (since, stragglers) = (self.grant.straggles_since()?, &self.node.stragglers);
+        if self.host().runner.is_retired() || self.is_outdated(&self.node.member.catalog()) {
+            return None;
+        }
+        let least = since + WORK_BEFORE_MOVE;
+        let ends = match stragglers.stop_began.get() {
+            Some(&began) => least.max(began + WORK_PATIENCE),
+            None if stragglers.is_node_strained.load(Relaxed) => least,
+            None => since + WORK_PATIENCE,
+        };
+        Some(ends.min(since + self.time_to_straggle()).saturating_duration_since(Instant::now()))
     }
 
-    /// A departure gives timers only a moment once their object is called, since a deploy waits. Nothing waits for a straggler.
-    async fn finish_background_work(&self) {
-        let mut has_seen_any = false;
-        for looks in 0.. {
-            // A socket never ends.
-            if self.time_for_background_work().is_none_or(|time| time.is_zero())
-                || self.grant.sockets() as usize > self.guests.closed()
-            {
-                return;
-            }
-            let asked = Instant::now();
-            let look = timeout(ASK_PATIENCE, self.grant.look(self.host(), Duration::ZERO)).await;
-            self.grant.note_backlog(asked.elapsed());
-            match look {
-                Ok(Some(Work::Background)) => has_seen_any = true,
-                // A call that happens to be in flight hides a timer, and so does a socket's Close.
-                Ok(None) if std::mem::take(&mut has_seen_any) || self.guests.closed() > 0 => {}
-                _ => return,
-            }
-            sleep(LOOKS.pause_after(looks)).await;
-        }
+    /// A socket that can't hibernate looks like background work, and never ends.
+    pub fn spares_background_work(&self) -> bool {
+        self.time_for_background_work().is_some_and(|time| !time.is_zero()) && !self.guests.has_plain_socket()
     }
 
     /// For a straggler that is closed, and has no `work` that can be seen. Resolves when it is to leave though nothing wants it.

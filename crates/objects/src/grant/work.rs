@@ -26,7 +26,7 @@ use crate::{
     timers::now_ms,
 };
 
-pub(super) const LOOKS: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(500));
+const LOOKS: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(500));
 /// workerd ends an object that has had no request for 70 s, whatever it is doing.
 const RENEW_AFTER: Duration = Duration::from_secs(36);
 /// The longest that Cloudflare lets an object run with no request, if its work gives it no claim to stay.
@@ -56,7 +56,7 @@ impl Grant {
 
     /// What was promised in the last `ago` counts as mere background. Gives nothing if it can't tell: a call in flight
     /// hides all that is not promised, and may leave more behind.
-    pub(super) async fn look(&self, host: &Host, ago: Duration) -> Option<Work> {
+    async fn look(&self, host: &Host, ago: Duration) -> Option<Work> {
         let had_calls = self.calls() > 0;
         if !host.drained().ok()?.is_running(&self.key) {
             return (!had_calls).then_some(Work::None);

@@ -84,6 +84,8 @@ pub struct Guests {
     changed: Notify,
     /// Each socket that its client has closed holds it once more.
     closed: Arc<()>,
+    /// So does each WebSocket of any kind, this.
+    pub upgrades: Arc<()>,
     shared: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
@@ -170,6 +172,11 @@ impl Guests {
     /// The sockets of any kind that their clients have closed. They bring no more messages, though workerd may keep them.
     pub fn closed(&self) -> usize {
         Arc::strong_count(&self.closed) - 1
+    }
+
+    /// Whether the object has a WebSocket that can't hibernate.
+    pub fn has_plain_socket(&self) -> bool {
+        Arc::strong_count(&self.upgrades) - 1 > self.state.lock().joined.len() + self.closed()
     }
 
     pub fn closed_one_at(&self) -> Option<Instant> {

@@ -40,11 +40,13 @@ pub struct Trial {
     pub longest: Duration,
     /// Otherwise it waits only for calls.
     pub awaits_work: bool,
+    /// Whether it is called off for background work too.
+    pub spares_background: bool,
 }
 
 impl Trial {
-    pub const BRIEF: Self = Self { longest: BRIEF, awaits_work: false };
-    pub const LONGEST: Self = Self { longest: WORK_LIMIT, awaits_work: true };
+    pub const BRIEF: Self = Self { longest: BRIEF, awaits_work: false, spares_background: false };
+    pub const LONGEST: Self = Self { longest: WORK_LIMIT, awaits_work: true, ..Self::BRIEF };
 
     /// As brief as it can be in a process that takes this long to answer.
     pub fn brief_behind(backlog: Duration) -> Self {
@@ -122,10 +124,7 @@ impl Departure {
                 }
                 let longest = self.least_hold.max(2 * self.longest_round).min(WORK_LIMIT);
                 self.least_hold = 2 * longest;
-                Step::Try(Trial {
-                    longest: longest.min(self.deadline.duration_since(now)),
-                    awaits_work: true,
-                })
+                Step::Try(Trial { longest: longest.min(self.deadline.duration_since(now)), ..Trial::LONGEST })
             }
         }
     }

@@ -31,6 +31,8 @@ use super::{
 pub const MOST_ABORTS: u32 = 40;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const MOST_FOR_LOOKS: Duration = Duration::from_secs(3);
+/// What a call leaves behind looks like background work for a moment.
+const TIDYING: Duration = Duration::from_millis(50);
 const REST: Duration = Duration::from_millis(100);
 
 /// The record of a closing may come just after the answer to the abort.
@@ -43,7 +45,7 @@ pub fn pause_after(aborts: u32) -> Duration {
 pub enum Manner {
     /// Nothing. It is called off instead, unless the object comes to be needed.
     Optional,
-    /// The same for promised work, calls and streams. Background work and sockets fare as in a forced one.
+    /// The same for promised work, calls and streams. Sockets fare as in a forced one, and so does background work unless it is spared.
     Trial(Trial),
     Forced,
 }
@@ -414,8 +416,17 @@ impl HandOver {
             Waiting::Probe if facts.calls > 0 => Action::Start(Task::Probe),
             _ if facts.has_promised_calls => Action::Wait(Some(self.grace.limit().min(now + REST))),
             _ => {
-                let ends = self.grace.limit().min(self.busy_at + CALL_GRACE + self.looked_for);
-                self.await_work(now, facts, ends).unwrap_or_else(|| self.rest(now, facts))
+                let sparing = self.trial.filter(|trial| trial.spares_background);
+                let grace =
+                    if sparing.is_some_and(|it| it.longest < WORK_LIMIT) { TIDYING } else { CALL_GRACE };
+                let ends = self.grace.limit().min(self.busy_at + grace + self.looked_for);
+                match self.await_work(now, facts, ends) {
+                    Some(action) => action,
+                    None if sparing.is_some() && facts.is_running && facts.work.is_pending() => {
+                        Action::CallOff
+                    }
+                    None => self.rest(now, facts),
+                }
             }
         };
         self.look_at.get_or_insert(now);

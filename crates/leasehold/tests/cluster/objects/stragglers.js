@@ -41,6 +41,29 @@ export class Desk extends DurableObject {
     this.ctx.waitUntil(this.call());
   }
 
+  slowPayment() {
+    this.ctx.waitUntil(scheduler.wait(12_000).then(() => this.#raise("paid")));
+  }
+
+  timer() {
+    const timer = setInterval(() => {}, 1000);
+    void this.confirmed.promise.then(() => (clearInterval(timer), this.#raise("paid")));
+  }
+
+  pausing() {
+    this.#raise("begun");
+    const lines = async function* () {
+      yield new Uint8Array(1);
+      await scheduler.wait(6000);
+      yield new Uint8Array(1);
+    };
+    return ReadableStream.from(lines());
+  }
+
+  dawdle() {
+    return scheduler.wait(30);
+  }
+
   ring() {
     return this.ctx.storage.setAlarm(Date.now());
   }

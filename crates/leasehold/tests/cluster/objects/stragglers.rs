@@ -27,7 +27,12 @@ struct Office {
 
 impl Office {
     async fn with(nodes: usize) -> Self {
-        let fleet = Fleet::steady(1, vec![Launch::default(); nodes]).await;
+        // A drain stands in for any move, so it does not wait for work first.
+        Self::on(vec![Launch::default().env("LEASEHOLD_FLAW", "drains-at-once"); nodes]).await
+    }
+
+    async fn on(nodes: Vec<Launch>) -> Self {
+        let fleet = Fleet::steady(1, nodes).await;
         fleet.deploy(desks(1)).await.get_when_served("/first/add").await;
         Self { fleet }
     }
@@ -317,4 +322,55 @@ async fn no_answer_is_stale_when_a_stragglers_node_is_paused() {
 #[tokio::test]
 async fn no_answer_is_stale_when_a_stragglers_heir_is_paused() {
     count_through(async |office, _, heir| pause_until_expired(office, heir).await).await;
+}
+
+/// Each timer lasts until its desk is confirmed. A call in flight hides it from the node.
+#[tokio::test]
+async fn timers_outlast_a_move_though_their_objects_have_sockets_or_are_never_without_a_call() {
+    const KINDS: [&str; 3] = ["quiet", "talker", "busy"];
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let app = office.through(office.other_than(&[leaver]));
+    let mut socket = app.websocket("/talker/socket").await;
+    join_all(KINDS.map(|desk| call(&app, format!("/{desk}/timer")))).await;
+    let keep_calling = async |_| loop {
+        call(&app, "/busy/dawdle").await;
+    };
+    let see_through = async {
+        office.empty(leaver).await;
+        // A hand-over that doesn't spare a timer cuts it after 0.4 s.
+        sleep(Duration::from_millis(1500)).await;
+        join_all(KINDS.map(|desk| call(&app, format!("/{desk}/confirm")))).await;
+        leaver.process.ended().await;
+    };
+    tokio::select! {
+        _ = join_all((0..3).map(keep_calling)) => {}
+        () = see_through => {}
+    }
+    for desk in KINDS {
+        assert_eq!(call(&app, format!("/{desk}/state")).await["paid"], 1, "{desk}");
+    }
+    assert!(exchange(&mut socket).await.is_some());
+}
+
+#[tokio::test]
+async fn work_is_finished_when_the_whole_cluster_is_told_to_stop_at_once() {
+    let mut office = Office::on(vec![Launch::default(); 2]).await;
+    // It outlasts a drain's wait for a coordinator.
+    call(&office.fleet.app("desks"), "/first/slowPayment").await;
+    join_all(office.fleet.nodes.iter().chain(&office.fleet.coordinators).map(|it| it.terminate())).await;
+    office.fleet.replenish(1, 1).await;
+    assert_eq!(office.fleet.app("desks").get_when_served("/first/state").await.json()["paid"], 1);
+}
+
+#[tokio::test]
+async fn a_stream_in_a_result_outlasts_a_move_in_a_long_pause() {
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let app = office.through(office.other_than(&[leaver]));
+    let drain = async {
+        until_begun(&app, "a").await;
+        office.empty(leaver).await;
+    };
+    assert_eq!(tokio::join!(call(&app, "/a/pausing"), drain).0, 2);
 }

@@ -704,7 +704,7 @@ async fn a_drain_does_not_wait_again_for_alarms_that_have_run_for_30_s() {
     let log = std::fs::read_to_string(&leaver.log).unwrap();
     let waits = Vec::from_iter(log[earlier..].split(' ').filter_map(|word| word.strip_prefix("served_for=")));
     let is_brief =
-        |wait: &&str| wait.ends_with("ms") || wait.trim_end_matches('s').parse::<f32>().unwrap() < 30.0 + 8.0;
+        |wait: &&str| wait.ends_with("ms") || wait.trim_end_matches('s').parse::<f32>().unwrap() < 8.0;
     assert!(!waits.is_empty() && waits.iter().all(is_brief), "{waits:?}");
 }
 
