@@ -37,6 +37,8 @@ struct Scene {
     queues: BTreeMap<ProcessId, [f32; 3]>,
     /// Nodes of 0.5.0 don't.
     tells_delay: bool,
+    /// What work waits on every node besides.
+    regions_wait: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -73,7 +75,8 @@ impl Scene {
                 let queue = self.queues.entry(*node).or_default();
                 let growth = (asked / (0.97 * CORES - stateless_cpu) - 1.0) * STEP.as_secs_f32();
                 *queue = [(queue[0] + growth).clamp(0.0, LONGEST_WAIT), queue[0], queue[1]];
-                let wait = Duration::from_secs_f32(if self.tells_delay { queue[2] } else { 0.0 });
+                let wait = self.regions_wait
+                    + Duration::from_secs_f32(if self.tells_delay { queue[2] } else { 0.0 });
                 let groups = [(GroupId(0), GroupUse { processes: 1, cpu, ..GroupUse::default() })].into();
                 let measured = Measured {
                     cores: CORES,
@@ -133,7 +136,15 @@ fn play<F: Future<Output = ()> + Send>(seed: u64, story: impl FnOnce(Scene) -> F
         let shape = Shape { nodes: NODES, objects: OBJECTS, group_width: 1, ..Shape::default() };
         let cluster = Cluster::start(sim, shape).await;
         let (clients, queues) = (Clients::start(&cluster, 400, 170), BTreeMap::new());
-        let mut scene = Scene { clients, cluster, cost: OWNER, owed: [0.0; 2], queues, tells_delay: true };
+        let mut scene = Scene {
+            clients,
+            cluster,
+            cost: OWNER,
+            owed: [0.0; 2],
+            queues,
+            tells_delay: true,
+            regions_wait: Duration::ZERO,
+        };
         scene.run(4.0 + 0.3 * seed as f32, |_| 0.0).await;
         story(scene).await;
     };
@@ -220,6 +231,16 @@ fn the_heirs_of_an_owner_that_dies_before_any_move_can_serve_its_crowd() {
         let course = scene.run(8.0, |_| CROWD).await;
         println!("with the owner killed: {course:.2?}");
         assert!(course.short_until <= 4.0, "{course:?}");
+    });
+}
+
+#[test]
+fn a_crowd_is_not_rushed_to_nodes_that_are_all_swamped_too() {
+    play(0, async |mut scene| {
+        scene.regions_wait = Duration::from_millis(40);
+        assert_eq!(scene.run(2.0, |_| CROWD / 4.0).await.width, 1);
+        scene.regions_wait = Duration::ZERO;
+        assert!(scene.run(2.0, |_| CROWD / 4.0).await.width > 1);
     });
 }
 

@@ -103,9 +103,10 @@ impl Balancer {
                 let debt = before.remove(&(node, cause)).unwrap_or(Debt { seconds: 0.0, at });
                 let passed = (at - debt.at).as_secs_f32().min(PATIENCE);
                 // What a move itself costs the taker is not held against it, or the group would be passed on and on.
-                let (is_over, is_resting) = (times_bar > 1.0, fleet.usages.is_resting(fleet.now, node));
+                let is_excused = fleet.usages.is_resting(fleet.now, node) || fleet.delays.is_starting(node);
+                let is_over = times_bar > 1.0;
                 let seconds = match is_over {
-                    true if is_resting => debt.seconds,
+                    true if is_excused => debt.seconds,
                     true => debt.seconds + (times_bar - 1.0).min(STEEPEST) * passed,
                     false => debt.seconds * (-passed / PATIENCE).exp(),
                 };

@@ -14,7 +14,7 @@ const HABIT: Duration = Duration::from_secs(10);
 /// A machine that was slow is likely to be so again for minutes.
 const REMEMBERED: Duration = Duration::from_secs(300);
 /// While starts take more of a node's cores, its delay is put down to them. A move would only add to them.
-const STARTING: f32 = 0.1;
+const STARTING: f32 = 0.25;
 
 #[derive(Default)]
 pub(crate) struct Delays {
@@ -91,10 +91,19 @@ impl Delays {
 
     /// The standing waits that a move might end: for the node's cores, and for each group's processes.
     pub(super) fn standing(&self, node: Incarnation) -> impl Iterator<Item = (Option<GroupId>, f32)> {
-        self.nodes.get(&node).filter(|it| !it.is_starting).into_iter().flat_map(|it| {
+        self.nodes.get(&node).into_iter().flat_map(|it| {
             let processes = it.processes.iter().map(|(group, wait)| (Some(*group), wait.standing));
             processes.chain([(None, it.cores.standing)])
         })
+    }
+
+    pub(super) fn is_starting(&self, node: Incarnation) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.is_starting)
+    }
+
+    /// Whether work waits there far too long, whatever it does elsewhere.
+    pub(super) fn is_swamped(&self, node: Incarnation) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.cores.last > bar_beside(TARGET))
     }
 
     fn for_cores(&self, node: Incarnation) -> f32 {

@@ -71,6 +71,8 @@ impl Fleet<'_> {
             if !donors.is_empty() {
                 let mut takers = self.allowed(group, &self.fit, false);
                 takers.retain(|node| !self.is_strained(*node) && !self.unreached.contains(node));
+                // When a whole region's load jumps, every group seems to have a crowd, and smoothed figures show room.
+                takers.retain(|node| self.weights.needs.is_coming(group) || !self.delays.is_swamped(*node));
                 self.spread(group, &donors, takers, level);
             }
         }
