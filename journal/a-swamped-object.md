@@ -51,7 +51,7 @@ With small answers the eight turns were the largest cause, and the ping the next
 | Change | By itself |
 | --- | --- |
 | **Kinds take turns,** for credit and at the object. A kind is an RPC's method, or a route | With a lane for each kind at the door too, a hold's p50/p99 beside 20,000 reads of 50 KB was 96/400 ms, and 34/72 beside 40,000 of 20 B |
-| **The answers' socket grows** to 4 MB once it has been filled. Only its sender can ask for that, so the capture library does | See below |
+| **The answers' socket grows** to 4 MB once it has been filled. Only its sender can ask for that, so the capture library does | With the other changes, the thread's sleeps fell from about 590 a second to 145, below. Its gain in answers has not been measured apart |
 | **Batches count bytes too,** at 4 ns each. 512 answers of 50 KB ahead of a hold are 100 ms, though the process spent 50 on them | Not measured apart |
 | **An object has turns for its share of a batch,** and not eight | 3%, above |
 | **Two batches at a time** while calls are cheap | 3%, above |
@@ -87,4 +87,19 @@ The owner's own node sees the longest queue, since the others' credit stands ahe
 
 ## Measured
 
+Optimised builds from before and after these changes took turns, twice, with two nodes sharing 3 cores of a busy machine. The later one also has the door's changes of the same time.
+The seat map is 50 KB, and there are 100 holds a second, half of them through new carts. Those cores are the limit here, and not the object. Each figure covers 4 s.
+
+| Offered a second | Served, before | After | A direct hold's p50/p99 in ms, before | After | Sleeps a second, before; after |
+| --- | --- | --- | --- | --- | --- |
+| 2,500 | All | All | 16/110; 18/38 | 24/118; 14/25 | 717, 649; 357, 746 |
+| 3,500 | 1,136; 3,020 | 2,066; all | 1,698/gave up; 984/13,210 | 775/1,987; 21/81 | 453, 596; 45, 426 |
+| 10,000 | 2,683; 3,210 | 2,866; 3,184 | 6,522/10,522; 3,520/8,021 | **54/108; 57/106** | 561, 614; 123, 166 |
+
 One object took 500, 1,000 and 2,000 saved writes a second beside 2,000 reads of 20 B with a write p99 of 30, 113 and 35 ms, on the idle machine, in one run of the experiment's build. Its thread was 43% busy.
+
+## What stands in the way
+
+- **90% of the peak at ten times the capacity** was shown only where the object's own thread is the limit: 98%. With answers of 20 B, 40,000 a second left 86% of the best seen, the object waited for calls for 30% of the time, and nodes spent 4.2 of their 9 cores. A cheaper refusal at the door is what would mend that.
+- **An overload's first seconds.** Until callers begin to leave, it is taken for a burst and the queue grows. Holds took 775/1,987 ms then in one run, above. Where they waited was not traced.
+- The throttle's second form has a unit test and the runs above, and no run on the idle machine.
