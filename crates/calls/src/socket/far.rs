@@ -17,9 +17,8 @@ use leasehold_runtime::{Leave, Visitor};
 use leasehold_streams::websocket::{Client, Dismissal, Message};
 use tokio::{sync::oneshot, time::timeout};
 
-use super::{DELIVERY_PATIENCE, SERVICE_RESTART, junction::Junction};
+use super::{DELIVERY_PATIENCE, SERVICE_RESTART, junction::Junction, parcel::Charge};
 use crate::{
-    backlog::Backlog,
     failure::Failure,
     line::{Batch, Line},
 };
@@ -49,8 +48,8 @@ pub struct Held {
     notice: Option<BoxFuture<'static, Dismissal>>,
     _leave: Arc<Leave>,
     is_writable: bool,
-    backlog: Backlog,
-    counted_bytes: usize,
+    /// For the message that is arriving.
+    charge: Charge,
 }
 
 impl Far {
@@ -94,8 +93,7 @@ impl Far {
             _leave: leave.clone(),
             notice: Some(notice(leave).boxed()),
             is_writable: true,
-            backlog: junction.backlog.clone(),
-            counted_bytes: 0,
+            charge: Charge::new(junction.backlog.clone()),
         });
     }
 
@@ -170,13 +168,10 @@ impl Held {
             }
         }
         let held = self.client.held_bytes();
-        if held != self.counted_bytes {
-            self.backlog.add(held);
-            self.backlog.remove(std::mem::replace(&mut self.counted_bytes, held));
-            if !self.backlog.admits(held) {
-                refuse(junction, NO_ROOM);
-                has_news = true;
-            }
+        self.charge.set(held);
+        if !junction.caller.has_left && !junction.backlog.admits(held) {
+            refuse(junction, NO_ROOM);
+            has_news = true;
         }
         if has_news { Poll::Ready(()) } else { Poll::Pending }
     }
@@ -219,10 +214,4 @@ fn dismiss(junction: &mut Junction, Dismissal(code, reason): Dismissal) {
 fn refuse(junction: &mut Junction, dismissal: Dismissal) {
     dismiss(junction, dismissal);
     junction.caller.has_left = true;
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.backlog.remove(self.counted_bytes);
-    }
 }

@@ -11,7 +11,7 @@ use leasehold_streams::websocket::{Kind, Message};
 
 use super::{
     BEHIND, MOST_BEHIND_BYTES, batch,
-    parcel::Parcel,
+    parcel::{Charge, PLACE_BYTES, Parcel},
     spread::{Gathered, Tray},
 };
 use crate::{
@@ -133,6 +133,8 @@ pub struct Junction {
     /// What the caller has yet to be given, each with what it adds to `behind_bytes`.
     unsent: VecDeque<(Parcel, usize)>,
     behind_bytes: usize,
+    /// For those two queues themselves. A crowd of slow readers shares its messages, but not their places.
+    charge: Charge,
     /// What the caller's process has been given since it last had taken all.
     given_bytes: usize,
     /// All that it has been given, while it may yet hand the socket to its client.
@@ -154,6 +156,7 @@ impl Junction {
         Self {
             caller: End { target: Some(Pipelined::Result(id::START)), ..End::default() },
             id,
+            charge: Charge::new(backlog.clone()),
             backlog,
             acceptance: format!("__leasehold accepted {namespace}").into(),
             requests: (request, request),
@@ -248,6 +251,11 @@ impl Junction {
             }
         }
         trim(&mut self.early);
+        self.count_places();
+    }
+
+    fn count_places(&mut self) {
+        self.charge.set((self.early.len() + self.unsent.len()) / KEPT_PLACES * KEPT_PLACES * PLACE_BYTES);
     }
 
     /// Says whether the caller will be given it.
@@ -265,6 +273,7 @@ impl Junction {
         let (message, weight) = self.unsent.pop_front()?;
         self.behind_bytes -= weight;
         trim(&mut self.unsent);
+        self.count_places();
         Some(message)
     }
 
@@ -407,5 +416,24 @@ impl Junction {
             None => build::empty_result(&mut out, self.requests.0),
         }
         Ok(out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_readers_of_tiny_broadcasts_are_bounded_together() {
+        let (backlog, tray) = (Backlog::default(), Tray::default());
+        let message = Parcel::of(true, b"x", &backlog);
+        // Each stays within its own bound.
+        let fall_behind = |_| {
+            let mut junction = Junction::new(0, None, NamespaceId([0; 16]), backlog.clone(), false);
+            (0..200_000).for_each(|_| tray.put(Gathered { after: 0, message: message.clone() }));
+            junction.take_gathered(&tray).map(|()| junction)
+        };
+        assert_eq!((0..25).map(fall_behind).collect::<Result<Vec<_>, _>>().err(), Some(BEHIND));
+        assert!(backlog.admits(usize::MAX));
     }
 }

@@ -50,3 +50,26 @@ impl Drop for Counted {
         self.1.remove(self.0.payload().len());
     }
 }
+
+/// Memory of one socket's own, which counts toward its tenant's backlog until this is dropped.
+#[derive(Default)]
+pub struct Charge(Backlog, usize);
+
+impl Charge {
+    pub fn new(backlog: Backlog) -> Self {
+        Self(backlog, 0)
+    }
+
+    pub fn set(&mut self, bytes: usize) {
+        if bytes != self.1 {
+            self.0.add(bytes);
+            self.0.remove(std::mem::replace(&mut self.1, bytes));
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}

@@ -32,7 +32,7 @@ pub struct Tray {
 }
 
 impl Tray {
-    fn put(&self, gathered: Gathered) {
+    pub fn put(&self, gathered: Gathered) {
         self.messages.lock().push(gathered);
         self.filled.notify_one();
     }

@@ -29,6 +29,7 @@ const TAG = "__leasehold ";
 const FEED = "feed ";
 const FEEDS_TAG = `${TAG}feeds`;
 const MOST_TAGS = 10;
+const MOST_SOCKETS = 32_768;
 /** Of all descriptions together, which lie in the function's heap. */
 const MOST_CHARACTERS = 16_000_000;
 /** The node reads answers of up to 4 MiB, and JSON may take seven bytes for one. */
@@ -259,7 +260,7 @@ export function seatGuests(ctx, key) {
       room.expected.set(id, far);
     });
     room.audience.hasAutoResponse = typeof request === "string";
-    if (room.expectsFeed) room.earlyFeed = makeFeed(ctx, room.audience, `${FEED}1`);
+    if (room.expectsFeed && room.guests.size < MOST_SOCKETS) room.earlyFeed = makeFeed(ctx, room.audience, `${FEED}1`);
   } else if (room) {
     // They went with the last instance.
     forgetSockets(key, [...room.expected.keys()]);

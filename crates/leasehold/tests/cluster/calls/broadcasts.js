@@ -17,7 +17,8 @@ export class Stage extends DurableObject {
     for (const socket of this.ctx.getWebSockets()) socket.send(message);
   }
 
-  webSocketClose(_, code) {
+  webSocketClose(socket, code) {
+    socket.close();
     this.ctx.storage.kv.put("closes", [...this.about().closes, code]);
   }
 
