@@ -82,3 +82,47 @@ These were weighed on paper, from workerd's source. None of the losers was built
 
 The node speaks the WebSocket protocol itself, in 200 lines. `tungstenite` copies each message into a buffer of the socket's and keeps that room, which is 500 MB after one frame of 50 KB to 10,000, and it has no compression.
 Browsers always ask for that, and it cost 300 KB a socket in the handler's process. With no context it costs nothing, and a broadcast is compressed once. The price is that short messages are no longer compressed at all.
+
+## Through a deploy
+
+With gathering alone, 30,000 sockets still waited 5.2 s. Each joins the new process by a call of its own, at about 0.15 ms of that one thread's time, and a broadcast reached a socket only after that.
+But a gathered message needs no line to the process. So the owner now seats a socket as soon as its entry asks, and makes the call later ("Spread broadcasts to a crowd before its object's process has it back").
+The turns that the entries took have moved to the owner with it, and a client that speaks still goes ahead.
+
+## What each step gained
+
+These are development builds, with all three nodes on 3 cores of a machine whose load was 25 to 40, and the clients and the store on one more. Each row is one run of 5 broadcasts of 100 B, on a store with puts of 6 ms.
+The first row is the study's, from a release build on 9 cores, so it is no fair comparison.
+
+| Build, sockets | Last receiver, median/worst | Through a deploy, worst | µs a frame: object, nodes, handlers | KB a socket |
+| --- | --- | --- | --- | --- |
+| 6313473, 30,000 | 1.7 to 2.6 s | 14.2 s | 42, 131 with annexes, 62 | 230 |
+| Gathering and handing over, 10,000 | 96/115 ms | 1.7 s | 2.5, 25, 1.8 | 94 |
+| The same, 30,000 | 193/226 ms | 5.2 s | 1.6, 17, 0.7 | 85 |
+| With early seats, 30,000 | 242/328 ms | 1.8 s | 2.0, 20, 0.5 | 85 |
+
+The last two have the same code for a plain broadcast, so their difference is the machine's. The CPU times include 20 writes a second to the same object. No socket closed, and no frame was skipped or repeated.
+
+## What stands in the way
+
+- **60 KB a socket is missed.** A socket takes 57 KB in the object's process, 8 KB at the owner and 7 KB at the entry, and the rest of the 85 is the handlers' processes. An accepted pair with no request takes only 9 KB, so the rest is
+  what workerd keeps for the request that carries the socket. We did not find which part of that is large. The sure remedy is for a socket to need no request of its own, which means imitating hibernation in the glue.
+- **1 s through a deploy is missed.** The first receiver heard after 1.4 s, and the last 0.35 s later. The new instance must accept every socket before its constructor runs, at 19 µs each, which is 0.6 s. We did not time the freeze, the list and the process's start apart.
+- **The object's thread** takes 0.2 µs a socket for `getWebSockets()` and 0.6 to 0.9 µs for `send`, which reads two of workerd's getters. That is three times what the roofline allowed, and nothing leaves until the loop ends.
+- **A broadcast's tasks stand ahead of other requests** at an entry. The slowest 1% of writes beside it took 110 to 210 ms on those 3 cores.
+
+## Wrong guesses, and what tried it
+
+- We had meant every send of a crowded object to be gathered, until we saw what that does to `bufferedAmount`.
+- The bound on slow readers first counted only their messages, which they share. A socket's queue of one-byte messages could take 6 MB, on any number of sockets. Its places now count toward the tenant's backlog.
+- Two tests took 10 s a round. That was workerd, which leaves a Close unanswered until the object sleeps if `webSocketClose` doesn't close. The build before this work does the same.
+- A model of the glue drives the real owner's and entry's code with every queue taking its turns in any order, in 5,000 cases a run. It has no automatic responses, which a cluster test covers.
+- Python's `websockets` got the same messages, headers and Close codes from the node's own end as through a handler, with and without compression, up to 33 MiB.
+- Six rooms of 40 were sent about 1,150 broadcasts each while a cluster rolled from 6313473, with a deploy in each format. Only the sockets at the stopped node closed, and no frame was skipped.
+- **Not tried:** TLS clients in a crowd, more than one machine, and a node's death with a batch on its way.
+
+## What is left
+
+- An automatic response can overtake a batch that waits for room on the feed, if under 192 KiB are queued there and the client didn't cause it. Nobody has been told of that batch by then.
+- A socket that comes through a service binding still goes through its handlers' processes. The ticket could be passed along the chain.
+- A loop with an `await` in it is not gathered.

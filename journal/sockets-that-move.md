@@ -53,7 +53,7 @@ until its node took it for stuck, and 12,200 closed. Now the node shuts the obje
 
 **A move that cuts work closes all of that object's sockets.** The table above missed [a frame that was owed and not yet sent](bugs/cut-work-keeps-sockets.md).
 
-**The placement rules that spared sockets are gone** (72e537b). A crowd's move now closes nothing, but it isn't free: its messages [wait for seconds](../docs/internals/benchmarks.md#moving-websockets).
+**The placement rules that spared sockets are gone** (72e537b). A crowd's move now closes nothing, but it isn't free: its messages waited for seconds, until [broadcasts were rebuilt](broadcasts.md#through-a-deploy). One room of 19,950 paused for 9.0 s at a deploy and 14.2 s at a drain, in a development build on a busy machine.
 
 ## What tried it
 
