@@ -18,7 +18,7 @@ docs/internals/stragglers.md has the protocol.
 | List only the objects that have work | Not built. Only the swamped process knows which those are |
 | **Move all storage, and list every open object** | Chosen. A model of one object, three nodes, two moves, two faults and two calls holds in 2,764,388 states |
 
-Building it changed the model's design in four ways.
+Building it changed the model's design in five ways.
 
 | The model | As built | Why |
 | --- | --- | --- |
@@ -26,6 +26,7 @@ Building it changed the model's design in four ways.
 | A stream, whose breaking drops the straggler | Numbered deeds in messages that may be repeated | The transport and the simulation already had such messages. A reset connection then cuts nothing |
 | The heir tells the old owner how many commits it saved before its own release | The count is in the estate | The old owner simply sends the next owner all that is unconfirmed, and a second move needs no message |
 | One answer, once the commits are saved | A round is answered when it is queued, and a watch when it is saved | With one message on its way, a commit would wait for the put before its own. With several, they could pass each other |
+| A drop needs no record, and the heir's death drops all | The heir logs its list and its drops | [Its death restarted healthy processes](bugs/heir-takes-neighbours.md) |
 
 The list could have come from the old owner, in a message. But an heir would then wait for a node that may be why the shard is moving. A file beside the estate would cost every failover a "not found", which a node doubts 20 times. So it is in the estate's own frame.
 
@@ -43,14 +44,14 @@ The second column was reasoned out before the code was written, and the third wa
 | | A commit falls between the release and the party. A grant's commits and its diversion share a lock | None: threads don't race in the simulation |
 | No stale output | A read trusts the old owner's lease, after the heir has dropped the party. Each output needs a round that was made up after it | `reads-on-own-lease` |
 | One process | The heir opens an object, and then takes the straggler's commit. A dropped party is refused for good | `takes-after-dropping` |
-| | The heir drops a party, writes, and dies, and the next heir lists it again. Only a release writes a list | `list-outlives-seal` |
+| | The heir drops a party, writes, and dies, and the next heir lists it again. A drop is saved before its objects are opened | `list-outlives-seal` |
 | At most once | A round is sent twice, or to two owners. Deeds are numbered, and the estate has the count | The history's check for a write that ran twice |
 | Only saved records | The heir adopts from a notice. It does so only once the map names that estate. It confirms nothing before both its adoption and its note are saved | |
 | | The sweep deletes a pack from which a straggler is still being restored. Its node pins that, as before | A test of storage |
-| Absence | A list is lost, or ignored since its shard is damaged. That only drops its parties | `heir-ignores-list` and `second-move-forgets`, which fail as work cut with no fault |
+| Absence | A list is lost, or ignored since its shard is damaged. That only drops its parties | `heir-ignores-list`, `second-move-forgets`, `settlement-forgets-list` and `checkpoint-forgets-list`, which fail as work cut for no reason |
 | Changes reach all code | A change waits for silent *owners* only. So each owner names the nodes of its stragglers, and the change then waits for those | None: that is outside the simulation. A cluster test has it |
 
-The model had eight of those eleven variants. It lacked the three about a process's hearing and its own output.
+The model had eight of those thirteen variants. It lacked the three about a process's hearing and its own output, and the two about a dead heir's list.
 
 ## The gap
 
@@ -81,6 +82,7 @@ And the heir could log its adoption before the leader's decision is saved, but t
 ## The price
 
 - A straggler's output crosses the network, and its process does without the one-put shortcut.
-- If the heir dies, the stragglers' process is restarted, with its other objects. A split has two nodes that can do that to a process, where it had one.
+- If the heir dies, the own output of its stragglers' process waits for the failover, though other objects may have made it.
+- If the heir lives and can't be reached for 4 s, that process is restarted, with its other objects. Output that may be the dropped instance's can't be told from theirs.
 - A store outage of over 15 s between a release and its adoption resets the stragglers. Before, their objects had already left.
 - If the heir finds that the bucket has lost a straggler's history, the straggler's files are not used to mend it.

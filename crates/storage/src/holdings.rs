@@ -18,6 +18,7 @@ use crate::{
     Fault,
     format::{Commit, Epochs, Fingerprint, Layer, Loss, Manifest, Passed, Place, Reach, Record, ShardSet},
     packs::{Chain, Chains, Link, Places, Table, Trail, Walk},
+    parties::Parties,
 };
 
 /// A tail that takes no more commits and is being written as a pack.
@@ -80,6 +81,7 @@ pub struct Holdings {
     pub reached: Reach,
     /// After a replay of what is left of a lost log, if that has no gap.
     pub passed: Option<Passed>,
+    pub parties: Parties,
     released: BTreeSet<ShardId>,
     frozen: Option<Frozen>,
     tail: Table,
@@ -110,6 +112,10 @@ impl Holdings {
                     self.passed.iter_mut().for_each(|passed| passed.0.push(step.after.digest(&place.1)));
                     self.tail.push(place, step, patch);
                 }
+            }
+            Record::Stragglers(listing) => {
+                let epochs = &self.manifest.epochs;
+                self.parties.apply(listing, |shard, epoch| epochs.get(&shard) == Some(&epoch));
             }
             Record::Adopt(estate) => self.adopt(&estate),
             Record::Release(shards) if flaw("release-forgets") => self.remove(&self.held(shards)),
@@ -152,6 +158,7 @@ impl Holdings {
         let mut epochs = mem::take(&mut self.manifest.epochs);
         epochs.retain(|shard, _| stays(*shard));
         self.manifest = self.manifest.narrowed(epochs);
+        self.parties.retain(stays);
         self.released.retain(|shard| stays(*shard));
         self.tail.retain(|place| stays(place.0));
         if let Some(frozen) = &mut self.frozen {

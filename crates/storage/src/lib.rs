@@ -18,6 +18,7 @@ mod holdings;
 mod image;
 mod node;
 mod packs;
+mod parties;
 mod recovery;
 mod restore;
 mod times;

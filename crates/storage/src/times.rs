@@ -88,9 +88,11 @@ pub const BETWEEN_LOOKS: Duration = Duration::from_secs(30);
 
 /// A party reports this often, and a round waits no longer at the heir.
 pub const PARTY_HEARTBEAT: Duration = Duration::from_millis(250);
-/// Either end gives a party up when it can't hear the other. It is just over a lease, so that a pause which a node
+/// An heir drops a party that it doesn't hear for this long. It is just over a lease, so that a pause which a node
 /// survives costs its stragglers nothing.
 pub const PARTY_SILENCE: Duration = Duration::from_secs(4);
+/// The old owner waits longer, so that an heir which has died is expired first.
+pub const HEIR_SILENCE: Duration = Duration::from_secs(6);
 /// Its process's outputs wait meanwhile. It outlasts a change of leader on a slow store.
 pub const PARTY_WITHOUT_OWNER: Duration = Duration::from_secs(15);
 /// What a round and each party with news in it take of a node's pace, which is several times their CPU.

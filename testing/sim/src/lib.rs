@@ -50,7 +50,7 @@ pub use swaps::StandIn;
 pub use wound_back::run_wound_back;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 58] = [
+pub const FLAWS: [(&str, &str); 60] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -69,7 +69,9 @@ pub const FLAWS: [(&str, &str); 58] = [
     ("passes-on-receipt", "a straggler answers once the heir has its commits, before they are saved"),
     ("takes-after-dropping", "an heir logs the commits of a straggler that it has dropped"),
     ("takes-after-release", "an heir takes a straggler's commits after its own release"),
-    ("list-outlives-seal", "a dead heir's estate lists the stragglers that it was given"),
+    ("list-outlives-seal", "a dead heir's estate lists the stragglers that it had dropped"),
+    ("settlement-forgets-list", "a dead heir's estate lists no stragglers"),
+    ("checkpoint-forgets-list", "an heir's list is trimmed away with its log"),
     ("one-put-shortcut", "a straggler's output goes ahead to a neighbour, which is on another log"),
     ("straggler-hears", "a straggler's process hears of commits that are unsaved in its node's log"),
     ("straggler-joins-hearsay", "a straggler commits at once in a process that had heard of such commits"),

@@ -76,6 +76,12 @@ pub async fn twice(cluster: &Arc<Cluster>) {
     cluster.terminate(heir).await;
 }
 
+pub async fn heir_dies(cluster: &Arc<Cluster>) {
+    let (Pair { heir, .. }, _) = move_some(cluster).await;
+    cluster.sim.sleep(cluster.sim.dice.millis(cluster.sim.dice.pick(&[0..100, 0..3000]))).await;
+    cluster.sim.kill(heir);
+}
+
 /// The heir takes the objects back and changes them, and dies before it has heard from them.
 pub async fn drop_and_die(cluster: &Arc<Cluster>) {
     let (pair @ Pair { old, heir }, _) = move_some(cluster).await;

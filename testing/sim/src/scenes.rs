@@ -37,6 +37,8 @@ pub enum Scene {
     OnlyScribesLeft,
     /// Shards move twice while their stragglers run. There is no fault, so none may be dropped
     TwoMoves,
+    /// An heir dies while stragglers run. None may be dropped
+    HeirDies,
     /// A move is followed by a few blows to the old owner and the heir
     StruckMove,
     /// An heir drops stragglers that don't hear of it, changes their objects, and dies
@@ -66,6 +68,7 @@ impl Scene {
             | "one-put-shortcut"
             | "process-asks-no-heir" => Some(Self::StruckMove),
             "straggler-hears" | "straggler-joins-hearsay" => Some(Self::StragglersWithoutStore),
+            "settlement-forgets-list" | "checkpoint-forgets-list" => Some(Self::HeirDies),
             "list-outlives-seal" => Some(Self::DroppedUnheard),
             _ => None,
         }
@@ -91,8 +94,8 @@ impl Scene {
             self.strike(&cluster).await;
             sim.sleep(LONGEST).await;
             clients.stop();
-            if matches!(self, Self::TwoMoves) {
-                assert_eq!(*cluster.history.dropped.lock(), 0, "stragglers were dropped with no fault");
+            if matches!(self, Self::TwoMoves | Self::HeirDies) {
+                assert_eq!(*cluster.history.dropped.lock(), 0, "stragglers were dropped for no reason");
             }
             let terms = converge(&cluster, &[0]).await;
             Report::of(&cluster, 1, terms)
@@ -113,9 +116,11 @@ impl Scene {
             Self::SharedLogsSealed | Self::OnlyScribesLeft => {
                 Shape { nodes: 6, objects: 12, storage, ..usual }
             }
-            Self::TwoMoves | Self::StruckMove | Self::DroppedUnheard | Self::StragglersWithoutStore => {
-                Shape { nodes: 2, objects: 12, ..usual }
-            }
+            Self::TwoMoves
+            | Self::HeirDies
+            | Self::StruckMove
+            | Self::DroppedUnheard
+            | Self::StragglersWithoutStore => Shape { nodes: 2, objects: 12, ..usual },
             Self::ScribesSettledFirst => {
                 Shape { nodes: 6, storage, sweep_every: Duration::from_millis(500), ..usual }
             }
@@ -135,6 +140,7 @@ impl Scene {
         };
         match self {
             Self::MovesAmongFaults => {}
+            Self::HeirDies => moves::heir_dies(cluster).await,
             Self::TwoMoves => moves::twice(cluster).await,
             Self::StruckMove => moves::under_blows(cluster).await,
             Self::DroppedUnheard => moves::drop_and_die(cluster).await,

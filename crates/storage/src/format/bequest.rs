@@ -1,12 +1,12 @@
-//! An estate with the list of its shards' stragglers. Only a release writes one, and only in format 5.
+//! The list of a shard's stragglers, in an estate and in its owner's log. Neither is written below format 5.
 //!
-//! The list is in no adoption, checkpoint or settlement. It is true of the state that it lies beside, and
-//! stops being so once an heir has opened one of its objects, which leaves no record.
+//! A list is true only of the very state that it lies beside. So an owner logs each change to it in one batch with the
+//! commits that make it, and whoever settles a log that has any gap lists nothing.
 
 use bytes::Bytes;
 use leasehold_model::{Epoch, Incarnation, ObjectKey, ShardId};
 
-use super::{Checksum, Decoded, Epochs, Framed, Manifest, frame, wire_struct};
+use super::{Checksum, Decoded, Epochs, Framed, Manifest, frame, wire_enum, wire_struct};
 
 /// The stragglers that one release left of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +30,19 @@ pub struct ListedParty {
 }
 
 wire_struct!(ListedParty { id, node, taken, members });
+
+/// A change to an owner's list.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Listing {
+    /// It follows the shard's adoption at `epoch`, and comes again ahead of each checkpoint, which has no list.
+    Whole { epoch: Epoch, party: ListedParty },
+    /// The log now has so many of its deeds. These members have new checksums, or have ended.
+    Taken { id: PartyId, count: u64, members: Vec<(ObjectKey, Option<Checksum>)> },
+    /// None of its objects is opened until this is saved.
+    Dropped { id: PartyId },
+}
+
+wire_enum!(Listing { 0 => Whole { epoch, party }, 1 => Taken { id, count, members }, 2 => Dropped { id } });
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Bequest {

@@ -16,7 +16,7 @@ mod step;
 pub(crate) mod tests;
 mod wire;
 
-pub use bequest::{Bequest, ListedParty, PartyId};
+pub use bequest::{Bequest, ListedParty, Listing, PartyId};
 pub use descent::{Descent, TermId};
 pub use frame::Framed;
 pub use index::{Block, Cover, Index};

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use leasehold_model::{Epoch, ObjectKey, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Decoded, Epochs, Framed, Malformed, Manifest, Patch, Place, Step, Wire, wire_struct};
+use super::{Decoded, Epochs, Framed, Listing, Malformed, Manifest, Patch, Place, Step, Wire, wire_struct};
 
 /// A short stand-in for an object's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +39,8 @@ pub enum Record {
     Discard(Epochs),
     /// The losses in these shards, or just those of one object, no longer bar serving.
     AcceptLoss(Epochs, Option<Fingerprint>),
+    /// From format 5.
+    Stragglers(Listing),
 }
 
 impl Wire for Record {
@@ -56,6 +58,7 @@ impl Wire for Record {
                 tagged(4, shards, out);
                 object.put(out);
             }
+            Self::Stragglers(listing) => tagged(5, listing, out),
         }
     }
 
@@ -66,6 +69,7 @@ impl Wire for Record {
             2 => Self::Release(Wire::take(input)?),
             3 => Self::Discard(Wire::take(input)?),
             4 => Self::AcceptLoss(Wire::take(input)?, Wire::take(input)?),
+            5 => Self::Stragglers(Wire::take(input)?),
             _ => return Err(Malformed("no such kind of record")),
         })
     }

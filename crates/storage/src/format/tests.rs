@@ -51,6 +51,17 @@ fn bequest() -> Bequest {
     }
 }
 
+fn listings() -> Segment {
+    let (party, key) = (bequest().parties.remove(0), entry().place.1);
+    let (id, members) = (party.id, vec![(key, Some(Checksum([3; 8]))), (key, None)]);
+    let listings = [
+        Listing::Whole { epoch: Epoch(2), party },
+        Listing::Taken { id, count: 302, members },
+        Listing::Dropped { id },
+    ];
+    Segment { checkpoint: None, previous: Vec::new(), records: listings.map(Record::Stragglers).into() }
+}
+
 fn round() -> crate::node::stragglers::message::Errand {
     use crate::node::stragglers::message::*;
 
@@ -113,6 +124,9 @@ fn version_1_files_are_still_read() {
     matches_golden("alarms.v1", alarm_block());
     matches_golden("estate.v1", manifest());
     matches_golden("bequest.v1", bequest());
+    std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/golden/listings.v1"), listings().to_frame())
+        .unwrap();
+    matches_golden("listings.v1", listings());
     matches_golden("checkpoint.v1", checkpoint());
     matches_golden("segment.v1", segment());
     matches_golden("log-end.v1", LogEnd(Slot(900)));
@@ -215,6 +229,7 @@ proptest! {
         fuzz(manifest(), &edits);
         fuzz(bequest(), &edits);
         fuzz(round(), &edits);
+        fuzz(listings(), &edits);
         fuzz(checkpoint(), &edits);
         fuzz(segment(), &edits);
         if let Some(decoded) = fuzz(patch(), &edits) {

@@ -158,6 +158,7 @@ pub async fn fold(node: Arc<StorageNode>) {
         let frame = env.offload(move || checkpoint.to_frame()).await;
         node.files.write_manifest(&node.bucket, &id, frame).await;
         metrics::counter!("leasehold_storage_checkpoints_total").increment(1);
+        node.restate_away();
         node.until_logged(node.outbox.announce(id.number)).await;
         let witness = node.outbox.fresh_segment();
         node.until_logged(witness).await;

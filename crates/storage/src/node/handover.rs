@@ -25,13 +25,13 @@ use tokio::sync::oneshot;
 use super::{
     StorageNode,
     grants::{GrantTable, Phase, Shard},
-    stragglers::away::Noted,
+    stragglers::away::{Noted, listed_bytes},
 };
 use crate::{
     Assignment, Estate, EstateId, Fault,
     format::{
-        Assigned, Bequest, Descent, Epochs, FileId, Framed, Layer, ListedParty, Loss, Manifest, PartyId,
-        Record,
+        Assigned, Bequest, Descent, Epochs, FileId, Framed, Layer, ListedParty, Listing, Loss, Manifest,
+        PartyId, Record,
     },
     recovery::inherit_or_mend,
     times::{ADOPTION_RETRY_IN_OUTAGE, FIRST_ADOPTION_RETRY, LONGEST_ADOPTION_RETRY, SLOW_ADOPTION},
@@ -190,9 +190,14 @@ impl StorageNode {
             shards
                 .retain(|shard, epoch| grants.phase(*shard, *epoch).is_some_and(|phase| phase.is_pending()));
             let record = Record::Adopt(estate.narrowed(shards.clone()));
-            let slot = (!shards.is_empty()).then(|| self.outbox.push(record, 0))?;
-            // Their commits need not wait for the adoption to be saved, since they follow it in the log.
             parties.retain(|party| shards.contains_key(&party.id.shard) && !flaw("heir-ignores-list"));
+            let list =
+                |party: &ListedParty| Listing::Whole { epoch: shards[&party.id.shard], party: party.clone() };
+            let records = [record].into_iter().chain(parties.iter().map(list).map(Record::Stragglers));
+            let records = Vec::from_iter(records);
+            let slot = (!shards.is_empty())
+                .then(|| self.outbox.push_together(false, records, listed_bytes(&parties)))?;
+            // Their commits need not wait for the adoption to be saved, since they follow it in the log.
             parties
                 .into_iter()
                 .for_each(|party| grants.away.insert(party, (slot, noted.clone()), self.env.now()));

@@ -68,7 +68,16 @@ impl Outbox {
     }
 
     pub fn push(&self, record: Record, bytes: u64) -> Slot {
-        let is_commit = matches!(record, Record::Commit(_));
+        self.push_together(matches!(record, Record::Commit(_)), [record], bytes)
+    }
+
+    /// Puts records in one batch, so that all are saved or none. Commits are kept back until something waits for them.
+    pub fn push_together(
+        &self,
+        is_commit: bool,
+        records: impl IntoIterator<Item = Record>,
+        bytes: u64,
+    ) -> Slot {
         let note = |queue: &mut Queue, number| {
             queue.total_bytes += bytes;
             queue.last_commit = queue.last_commit.max(is_commit.then_some(number));
@@ -77,7 +86,7 @@ impl Outbox {
             }
         };
         self.fill_queue(note, |batch| {
-            batch.records.push(record);
+            batch.records.extend(records);
             batch.bytes += bytes;
         })
     }

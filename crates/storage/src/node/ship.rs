@@ -136,7 +136,8 @@ impl Shipper {
         }
 
         // A batch that no scribe gets is confirmed by the own log alone, and holds up all after it.
-        let is_only_commits = records.iter().all(|record| matches!(record, Record::Commit(_)));
+        let is_only_commits =
+            records.iter().all(|record| matches!(record, Record::Commit(_) | Record::Stragglers(_)));
         let is_shared = roster.is_none() && is_only_commits && frame.len() <= SHARED_BYTES;
         if is_shared {
             self.share(self.old_roster.as_ref().unwrap_or(&self.roster), number, &frame);

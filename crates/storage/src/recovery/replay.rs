@@ -240,6 +240,8 @@ impl Home {
             segment.into_iter().flat_map(|segment| segment.records).for_each(|record| holdings.apply(record));
         }
         losses.unwitnessed = losses.unwitnessed.or(damage);
+        // What is missing may be no more than a party's drop.
+        holdings.parties.retain(|_| losses.cause.is_none() && losses.unwitnessed.is_none());
         let mut others = holdings.manifest.epochs.clone();
         others.retain(|shard, epoch| assigned.get(shard) != Some(epoch));
         holdings.remove(&others);

@@ -59,9 +59,10 @@ pub async fn settle(
     let log = home.log.clone().reaching(reported).seal().await;
     let mut holdings = replay_until_sure(&mut home, &log, &assigned, &sources).await;
     let (reached, passed) = (holdings.reached, holdings.passed.take());
+    let mut parties = std::mem::take(&mut holdings.parties).into_list();
+    parties.retain(|_| !flaw("settlement-forgets-list"));
     let manifest = home.fold(bucket, holdings).await;
     let id = home.new_file();
-    let outlived = if flaw("list-outlives-seal") { sources.clone() } else { Sources::new() };
     let lost = manifest.lost_shards();
     if !lost.is_empty() || manifest.losses.iter().any(|loss| loss.log() == Some(incarnation)) {
         sources.retain(|shard, _| lost.contains_key(shard) && !manifest.has_packs_of(*shard));
@@ -76,10 +77,7 @@ pub async fn settle(
         }
         home.save_kept(bucket, &id, &log).await;
     }
-    let (estate, mut parties) = (Estate::new(&id, &manifest), Vec::new());
-    for EstateId(source) in BTreeSet::from_iter(outlived.into_values().flatten()) {
-        parties.extend(home.files.read_manifest::<Bequest>(&source).await.unwrap_or_default().parties);
-    }
+    let estate = Estate::new(&id, &manifest);
     home.files.write_manifest(bucket, &id, Bequest { manifest, parties }.to_frame()).await;
     estate
 }

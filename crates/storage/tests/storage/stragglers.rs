@@ -113,7 +113,18 @@ impl Fleet {
 
     /// What a node that knows only the bucket finds.
     async fn saved(&self, owner: &TestNode, place: Place) -> Vec<u8> {
-        self.world.fail_over(owner).await.read(place).await
+        self.old.storage.stop();
+        self.world.bury(&self.old).await;
+        let next = self.fail_over(owner).await;
+        next.storage.nodes_with_stragglers(&[GroupId(0)].into()).await.unwrap();
+        next.storage.until_all_back(&[place.0].into()).await;
+        next.read(place).await
+    }
+
+    async fn fail_over(&self, node: &TestNode) -> TestNode {
+        let next = self.world.fail_over(node).await;
+        self.publish(None);
+        next
     }
 }
 
@@ -243,6 +254,65 @@ async fn a_dropped_straggler_shuts_the_gate_of_the_process_that_can_still_run_it
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_straggler_and_its_process_outlive_its_heirs_before_and_after_a_checkpoint() {
+    let fleet = Fleet::new(1);
+    let (object, gone) = (fleet.straggler(place(0, 0)).await, fleet.straggler(place(0, 1)).await);
+    let process = fleet.old.storage.gate().joint();
+    process.enter(&object.gate());
+    fleet.move_first_shard().await;
+    save(&gone, b"has left").await;
+    drop(gone);
+    let mut heir = fleet.heir.clone();
+    for (lived, is_saved) in [(0, false), (0, true), (30, false), (30, true)] {
+        save(&object, &heir.id.0).await;
+        sleep(seconds(lived)).await;
+        *fleet.world.store.cut_off.lock() = (!is_saved).then_some(heir.id);
+        object.commit(put(b"unconfirmed")).unwrap();
+        sleep(ROUND_TRIP * 3 / 4).await;
+        heir.storage.stop();
+        sleep(seconds(4)).await;
+        heir = fleet.fail_over(&heir).await;
+        process.pass(None).await.unwrap();
+        assert_eq!(heir.try_read(place(0, 0)).await, Err(OpenError::At(fleet.old.id)));
+        assert_eq!(heir.read(place(0, 1)).await, b"has left");
+    }
+    assert_eq!(fleet.saved(&heir, place(0, 0)).await, b"unconfirmed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_opens_a_dropped_object_only_once_no_later_heir_would_list_it() {
+    for is_saved in [true, false] {
+        let fleet = Fleet::new(1);
+        let object = fleet.straggler(place(0, 0)).await;
+        fleet.move_first_shard().await;
+        save(&object, b"first").await;
+        fleet.network.is_cut.store(true, Relaxed);
+        *fleet.world.store.cut_off.lock() = (!is_saved).then_some(fleet.heir.id);
+        fleet.heir.storage.drop_stragglers(fleet.old.id);
+        assert_eq!(timeout(seconds(1), fleet.heir.read(place(0, 0))).await.is_ok(), is_saved);
+        fleet.fail_over(&fleet.heir).await;
+        fleet.network.is_cut.store(false, Relaxed);
+        assert_eq!(object.gate().pass().await.is_err(), is_saved);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_heirs_log_with_a_gap_lists_no_straggler() {
+    let fleet = Fleet::new(1);
+    let object = fleet.straggler(place(0, 0)).await;
+    fleet.move_first_shard().await;
+    save(&object, b"first").await;
+    fleet.network.is_cut.store(true, Relaxed);
+    fleet.heir.storage.drop_stragglers(fleet.old.id);
+    fleet.heir.read(place(0, 0)).await;
+    let the_drop = fleet.world.keys(&format!("logs/{}/0", fleet.heir.id)).await.pop();
+    fleet.heir.write(place(0, 1), b"a later segment").await;
+    fleet.world.store.files.delete(Vec::from_iter(the_drop)).await.unwrap();
+    let next = fleet.fail_over(&fleet.heir).await;
+    assert_eq!(next.read(place(0, 0)).await, b"first");
+}
+
+#[tokio::test(start_paused = true)]
 async fn both_ends_wait_out_a_short_cut_and_give_up_in_a_long_one() {
     let fleet = Fleet::new(1);
     let object = fleet.straggler(place(0, 0)).await;
@@ -254,7 +324,7 @@ async fn both_ends_wait_out_a_short_cut_and_give_up_in_a_long_one() {
 
     fleet.network.is_cut.store(true, Relaxed);
     object.commit(put(b"never sent")).unwrap();
-    assert_eq!(timeout(seconds(5), object.gate().pass()).await, Ok(Err(Deposed)));
+    assert_eq!(timeout(seconds(7), object.gate().pass()).await, Ok(Err(Deposed)));
     sleep(seconds(1)).await;
     assert_eq!(fleet.heir.read(place(0, 0)).await, b"confirmed");
 }

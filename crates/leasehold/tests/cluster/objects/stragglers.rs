@@ -254,7 +254,8 @@ async fn hundreds_of_idle_objects_follow_their_shards_with_all_their_writes() {
 }
 
 /// Stragglers are written to and read through `fault`, which is given their node and the heir, until each has a new instance.
-async fn count_through(fault: impl AsyncFnOnce(&Office, &Member, &Member)) {
+/// If they `outlive` it, that is once they have finished their payments.
+async fn count_through(outlive: bool, fault: impl AsyncFnOnce(&Office, &Member, &Member)) {
     let office = Office::with(3).await;
     let leaver = office.owner_after(&[]).await;
     let lives = begin_payments(&office.through(leaver)).await;
@@ -290,10 +291,19 @@ async fn count_through(fault: impl AsyncFnOnce(&Office, &Member, &Member)) {
     let strike = async {
         eventually("stragglers answer", async || (answers.get() > 6 * DESKS).then_some(())).await;
         fault(&office, leaver, heir).await;
+        if outlive {
+            join_all((0..DESKS).map(async |desk| apps[0].get_when_served(&format!("/{desk}/state")).await))
+                .await;
+            confirm_payments(&apps[0], &lives).await;
+        }
         is_over.set(true);
     };
     let all = async { tokio::join!(join_all(lives.iter().enumerate().map(count)), strike) };
     timeout(Duration::from_secs(90), all).await.expect("some object never came back");
+    if outlive {
+        assert_all_paid(&apps[0]).await;
+        assert!(!std::fs::read_to_string(&leaver.log).unwrap().contains("resetting an object process"));
+    }
 }
 
 async fn pause_until_expired(office: &Office, node: &Member) {
@@ -306,22 +316,22 @@ async fn pause_until_expired(office: &Office, node: &Member) {
 
 #[tokio::test]
 async fn no_write_is_lost_when_a_stragglers_node_dies() {
-    count_through(async |_, leaver, _| leaver.kill()).await;
+    count_through(false, async |_, leaver, _| leaver.kill()).await;
 }
 
 #[tokio::test]
-async fn no_write_is_lost_when_a_stragglers_heir_dies() {
-    count_through(async |_, _, heir| heir.kill()).await;
+async fn no_write_or_work_is_lost_when_a_stragglers_heir_dies() {
+    count_through(true, async |_, _, heir| heir.kill()).await;
 }
 
 #[tokio::test]
 async fn no_answer_is_stale_when_a_stragglers_node_is_paused() {
-    count_through(async |office, leaver, _| pause_until_expired(office, leaver).await).await;
+    count_through(false, async |office, leaver, _| pause_until_expired(office, leaver).await).await;
 }
 
 #[tokio::test]
 async fn no_answer_is_stale_when_a_stragglers_heir_is_paused() {
-    count_through(async |office, _, heir| pause_until_expired(office, heir).await).await;
+    count_through(true, async |office, _, heir| pause_until_expired(office, heir).await).await;
 }
 
 /// Each timer lasts until its desk is confirmed. A call in flight hides it from the node.

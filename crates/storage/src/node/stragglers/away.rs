@@ -2,6 +2,7 @@
 //!
 //! The list changes, and deeds are logged, only under the lock of the grants. So each deed is in the log before its shard's
 //! release or not at all, the release's list counts just those, and an object is opened here only after all that it did.
+//! The log follows the list, so that this node's death costs a straggler only the time of a failover.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,7 @@ use leasehold_model::{Epoch, Incarnation, ObjectKey, ShardId, Slot, Tick, flaw};
 
 use super::message::{Answer, Deed, Errand, Report, Verdict};
 use crate::{
-    format::{Checksum, Commit, ListedParty, PartyId, Place, Record},
+    format::{Checksum, Commit, ListedParty, Listing, PartyId, Place, Record},
     node::{
         StorageNode,
         grants::{GrantTable, Phase},
@@ -35,12 +36,19 @@ pub struct AwayParty {
     /// One that is empty is kept until it falls silent, since its last round may be repeated.
     members: BTreeMap<ObjectKey, Member>,
     taken: u64,
-    /// Of its last commit, or else of its shard's adoption.
+    /// Of its last deed, or else of its shard's adoption.
     last_batch: Slot,
     heard: Tick,
     noted: Noted,
     /// Only a flaw sets it.
     is_dropped: bool,
+}
+
+impl AwayParty {
+    fn listed(&self, id: PartyId) -> ListedParty {
+        let members = self.members.iter().map(|(key, member)| (*key, member.checksum)).collect();
+        ListedParty { id, node: self.node, taken: self.taken, members }
+    }
 }
 
 #[derive(Default)]
@@ -78,10 +86,7 @@ impl Away {
     }
 
     pub fn list(&self, shard: ShardId) -> impl Iterator<Item = ListedParty> {
-        self.0.range(parties_of(shard)).map(|(&id, &AwayParty { node, ref members, taken, .. })| {
-            let members = members.iter().map(|(key, member)| (*key, member.checksum)).collect();
-            ListedParty { id, node, taken, members }
-        })
+        self.0.range(parties_of(shard)).map(|(id, party)| party.listed(*id))
     }
 
     pub fn forget(&mut self, shard: ShardId) {
@@ -167,29 +172,51 @@ impl StorageNode {
         let mut party = grants.away.0.remove(&id).expect("it was not refused");
         party.heard = self.env.now();
         let known = party.taken.checked_sub(first).map_or(deeds.len(), |known| known as usize);
-        for deed in deeds.into_iter().skip(known) {
-            let fits = match Arc::unwrap_or_clone(deed) {
-                Deed::Commit { key, step, patch, bytes } => {
-                    let member = party.members.get_mut(&key).filter(|member| member.checksum == step.before);
-                    member.map(|member| {
-                        member.checksum = step.after.checksum;
-                        let commit = Record::Commit(Commit { place: (shard, key), epoch, step, patch });
-                        party.last_batch = self.outbox.push(commit, bytes);
-                        member.last_commit = Some(party.last_batch);
-                        grants.use_of(shard).commits.fetch_add(1, Relaxed);
-                    })
-                }
-                Deed::Back { key } => party.members.remove(&key).map(|member| {
-                    grants.close_after((shard, key), member.last_commit);
-                    back.push((shard, key));
-                }),
+        let (mut records, mut changed, mut all_bytes) = (Vec::new(), BTreeMap::new(), 0);
+        let all_fit = deeds.into_iter().skip(known).all(|deed| {
+            let (key, checksum) = match &*deed {
+                Deed::Commit { key, step, .. } => (*key, Some((step.before, step.after.checksum))),
+                Deed::Back { key } => (*key, None),
             };
-            if fits.is_none() {
-                tracing::error!(shard = shard.0, "a commit from an earlier owner does not fit its object");
-                take_back(grants, id, party, back);
-                return Verdict::Dropped {};
+            let now =
+                changed.get(&key).copied().unwrap_or_else(|| party.members.get(&key).map(|it| it.checksum));
+            if now.is_none() || checksum.is_some_and(|(before, _)| Some(before) != now) {
+                return false;
             }
+            changed.insert(key, checksum.map(|(_, after)| after));
             party.taken += 1;
+            if let Deed::Commit { key, step, patch, bytes } = Arc::unwrap_or_clone(deed) {
+                records.push(Record::Commit(Commit { place: (shard, key), epoch, step, patch }));
+                all_bytes += bytes;
+            }
+            true
+        });
+        if !changed.is_empty() {
+            grants.use_of(shard).commits.fetch_add(records.len() as u32, Relaxed);
+            let committed = BTreeSet::from_iter(records.iter().filter_map(|record| match record {
+                Record::Commit(commit) => Some(commit.place.1),
+                _ => None,
+            }));
+            let members = Vec::from_iter(changed.clone());
+            records.push(Record::Stragglers(Listing::Taken { id, count: party.taken, members }));
+            party.last_batch = self.outbox.push_together(true, records, all_bytes);
+            for (key, checksum) in changed {
+                let earlier = party.members.remove(&key).and_then(|member| member.last_commit);
+                let last_commit = earlier.max(committed.contains(&key).then_some(party.last_batch));
+                // The end of an instance need not be saved first: if that record is lost, it is sent again.
+                match checksum {
+                    Some(checksum) => drop(party.members.insert(key, Member { checksum, last_commit })),
+                    None => {
+                        grants.close_after((shard, key), last_commit);
+                        back.push((shard, key));
+                    }
+                }
+            }
+        }
+        if !all_fit {
+            tracing::error!(shard = shard.0, "a commit from an earlier owner does not fit its object");
+            self.take_back(grants, id, party, back);
+            return Verdict::Dropped {};
         }
         let (count, batch) = (party.taken, party.last_batch);
         let wanted = grants.reserved().filter(|it| it.0 == shard && party.members.contains_key(&it.1));
@@ -211,7 +238,7 @@ impl StorageNode {
         let mut back = Vec::new();
         self.grants.quietly(|grants| {
             for (id, party) in Vec::from_iter(grants.away.0.extract_if(.., |_, party| is_unwanted(party))) {
-                take_back(grants, id, party, &mut back);
+                self.take_back(grants, id, party, &mut back);
             }
         });
         if !back.is_empty() {
@@ -235,17 +262,43 @@ impl StorageNode {
             }
         }
     }
+
+    /// The instances may still run. If this node died with the drop unsaved, its heir would list them again.
+    fn take_back(&self, grants: &mut GrantTable, id: PartyId, party: AwayParty, back: &mut Vec<Place>) {
+        if party.is_dropped {
+            return;
+        }
+        let dropped = Record::Stragglers(Listing::Dropped { id });
+        let batch = if flaw("list-outlives-seal") { party.last_batch } else { self.outbox.push(dropped, 0) };
+        for key in party.members.keys() {
+            grants.close_after((id.shard, *key), Some(batch));
+            back.push((id.shard, *key));
+        }
+        if flaw("takes-after-dropping") {
+            grants.away.0.insert(id, AwayParty { is_dropped: true, ..party });
+        }
+    }
+
+    /// Logs the whole list, for a replay that will start after the records which made it.
+    pub(in crate::node) fn restate_away(&self) {
+        self.grants.read(|grants| {
+            let parties = Vec::from_iter(grants.away.0.iter().map(|(id, party)| party.listed(*id)));
+            if !parties.is_empty() && !flaw("checkpoint-forgets-list") {
+                let bytes = listed_bytes(&parties);
+                let list = |party: ListedParty| Listing::Whole {
+                    epoch: grants.shards[&party.id.shard].epoch,
+                    party,
+                };
+                self.outbox.push_together(
+                    false,
+                    parties.into_iter().map(list).map(Record::Stragglers),
+                    bytes,
+                );
+            }
+        });
+    }
 }
 
-fn take_back(grants: &mut GrantTable, id: PartyId, party: AwayParty, back: &mut Vec<Place>) {
-    if party.is_dropped {
-        return;
-    }
-    for (key, member) in &party.members {
-        grants.close_after((id.shard, *key), member.last_commit);
-        back.push((id.shard, *key));
-    }
-    if flaw("takes-after-dropping") {
-        grants.away.0.insert(id, AwayParty { is_dropped: true, ..party });
-    }
+pub fn listed_bytes(parties: &[ListedParty]) -> u64 {
+    parties.iter().map(|party| size_of_val(&party.members[..]) as u64).sum()
 }

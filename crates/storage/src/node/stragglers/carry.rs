@@ -92,7 +92,9 @@ pub async fn carry(node: Arc<StorageNode>) {
         }
         if is_heartbeat {
             heartbeat = env.sleep(PARTY_HEARTBEAT);
-            due.retain(|party| party.endures(&node, env.now()));
+            due.retain(|party| {
+                party.endures(&node, carrier.heir_of(party).map(|heir| heir.epoch), env.now())
+            });
         } else if has_new_map {
             due.retain(|party| party.is_due_under(carrier.heir_of(party).map(|heir| heir.epoch)));
         }

@@ -6,7 +6,7 @@
 //! heir                   adopt, with the list ──── log it ── saved                                  open it
 //! ```
 //!
-//! An owner may stop listing a party at any time, with no record, since its gate is then shut to it for good. So
+//! An owner may stop listing a party at any time, since its gate is then shut to it for good. So
 //! a fault can cut a straggler's work, but can't lose a write that was confirmed.
 //!
 //! | Module | On | Job |

@@ -19,7 +19,7 @@ use super::message::{Deed, Report};
 use crate::{
     format::PartyId,
     node::{StorageNode, grants::Grant, outbox::BATCH_BYTES},
-    times::{PARTY_SILENCE, PARTY_WITHOUT_OWNER},
+    times::{HEIR_SILENCE, PARTY_WITHOUT_OWNER},
 };
 
 /// A party may add this much to a round that is full, so that no bulk writer keeps it out.
@@ -86,7 +86,7 @@ struct Queue {
     /// A batch of this node's own log, which its process has heard of.
     follows: Option<Slot>,
     last_taken: Tick,
-    unanswered_since: Option<Tick>,
+    unanswered_since: Option<(Epoch, Tick)>,
     is_due: bool,
     is_lost: bool,
 }
@@ -248,7 +248,8 @@ impl Party {
     pub(super) fn unanswered(&self, epoch: Epoch, sent: Tick) {
         let mut queue = self.queue.lock();
         if epoch >= queue.owner && sent >= queue.last_taken {
-            queue.unanswered_since.get_or_insert(sent);
+            queue.unanswered_since.take_if(|(earlier, _)| *earlier < epoch);
+            queue.unanswered_since.get_or_insert((epoch, sent));
         }
     }
 
@@ -277,12 +278,14 @@ impl Party {
         }
     }
 
-    /// Gives it up if its time has run out, and otherwise says that it is still wanted.
-    pub(super) fn endures(&self, node: &StorageNode, now: Tick) -> bool {
+    /// Gives it up if its time has run out, and otherwise says that it is still wanted. Its shard's owner is at `epoch`.
+    pub(super) fn endures(&self, node: &StorageNode, epoch: Option<Epoch>, now: Tick) -> bool {
         let mut queue = self.queue.lock();
         queue.is_due = true;
         let cause = match queue.unanswered_since {
-            Some(since) if now - since >= PARTY_SILENCE => "its shard's owner does not answer",
+            Some((silent, since)) if Some(silent) == epoch && now - since >= HEIR_SILENCE => {
+                "its shard's owner does not answer"
+            }
             _ if now - queue.last_taken >= PARTY_WITHOUT_OWNER => "no node has taken its shard",
             _ => return true,
         };
