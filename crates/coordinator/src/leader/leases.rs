@@ -148,7 +148,7 @@ impl Leader {
             tracing::info!(name = self.state.map.nodes[&node].name, ?symptom, "ending a node's lease");
             // This renewal is not granted, so there is no need to wait it out.
             self.leases.entry(node).and_modify(|lease| lease.heard = last_heard);
-        } else if !self.has_drained(now, node) || has_stragglers {
+        } else if !self.has_drained(now, node) || has_stragglers && !self.cuts.is_out_of_reach(node) {
             return Reply::Granted(grant);
         }
         self.leases.entry(node).and_modify(|lease| lease.dismissed = true);

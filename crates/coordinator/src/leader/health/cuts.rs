@@ -36,6 +36,8 @@ pub(in crate::leader) struct Cuts {
     drained: BTreeSet<Incarnation>,
     /// The nodes at the ends of the links that no drain has dealt with yet.
     ends: BTreeSet<Incarnation>,
+    /// The nodes that are stopping, and that one which goes on serving has long been unable to reach.
+    out_of_reach: BTreeSet<Incarnation>,
 }
 
 impl Cuts {
@@ -45,6 +47,11 @@ impl Cuts {
 
     pub fn must_drain(&self, node: Incarnation) -> bool {
         self.drained.contains(&node)
+    }
+
+    /// Calls for its stragglers would fail for as long as it stayed for them.
+    pub fn is_out_of_reach(&self, node: Incarnation) -> bool {
+        self.out_of_reach.contains(&node)
     }
 
     pub fn must_try_every_peer(&self, node: Incarnation, map: &Map) -> bool {
@@ -67,8 +74,16 @@ impl Leader {
             .unzip();
 
         let (mut links, mut oldest) = (vec![Vec::new(); nodes.len()], Duration::ZERO);
+        let mut to_leavers = Vec::new();
         for (node, lease) in &mut self.leases {
             for (peer, since) in &mut lease.health.cannot_reach {
+                if let (Ok(one), Some(Standing::Draining)) =
+                    (nodes.binary_search(node), self.state.map.standing(*peer))
+                {
+                    let has_lasted = now - *since >= self.patience.extend(BETWEEN_NODES);
+                    to_leavers.extend((has_lasted && !is_drained[one]).then_some((*node, *peer)));
+                    continue;
+                }
                 let (Ok(one), Ok(other)) = (nodes.binary_search(node), nodes.binary_search(peer)) else {
                     *since = now;
                     continue;
@@ -106,6 +121,8 @@ impl Leader {
             self.cuts.losers.insert(nodes[loser]);
             self.cuts.drained.extend((has_lasted || is_drained[loser]).then_some(nodes[loser]));
         }
+        to_leavers.retain(|(node, _)| !self.cuts.is_losing(*node));
+        self.cuts.out_of_reach = to_leavers.into_iter().map(|(_, leaver)| leaver).collect();
     }
 
     /// The newcomers with a link down to a node that would serve without them. One ceases to be a newcomer

@@ -136,6 +136,23 @@ fn a_node_that_peers_cannot_reach_is_emptied_until_they_can() {
 }
 
 #[test]
+fn a_node_that_stops_is_kept_for_its_stragglers_only_while_those_that_serve_can_reach_it() {
+    let (mut world, leaver) = (World::split_over(5), World::nth(0));
+    (world.actor(0).intent, world.actor(0).has_stragglers) = (Intent::Drain, true);
+    world.run(20.0);
+    // The fault is that of a node which reaches nobody.
+    world.actor(1).unreachable = [0, 2, 3, 4].map(World::nth).into();
+    world.run(10.0);
+    assert_eq!((world.map().standing(leaver), world.shards_of(leaver)), (Some(Standing::Draining), 0));
+
+    world.actor(2).unreachable = vec![leaver];
+    world.run(2.0);
+    assert_eq!(world.map().standing(leaver), Some(Standing::Draining));
+    world.run(3.5);
+    assert_eq!(world.map().standing(leaver), None);
+}
+
+#[test]
 fn many_nodes_that_fall_silent_together_are_given_longer() {
     let mut world = World::split_over(30);
     (0..5).for_each(|node| world.actor(node).is_heard = false);

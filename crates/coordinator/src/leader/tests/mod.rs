@@ -35,6 +35,7 @@ struct Actor {
     has_bad_disk: bool,
     defect: Option<Defect>,
     can_release: bool,
+    has_stragglers: bool,
     unreachable: Vec<Incarnation>,
     inheriting: Vec<GroupId>,
 }
@@ -136,6 +137,7 @@ impl World {
             has_bad_disk: false,
             defect: None,
             can_release: true,
+            has_stragglers: false,
             unreachable,
             inheriting,
         };
@@ -241,7 +243,7 @@ impl World {
                 pauses: None,
                 defect: actor.defect,
                 bad_disk: actor.has_bad_disk,
-                has_stragglers: false,
+                has_stragglers: actor.has_stragglers,
                 load: loads.remove(&Some(*node)),
             };
             match self.leader.renew(self.now, renewal.clone()) {
