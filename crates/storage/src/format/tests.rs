@@ -124,8 +124,6 @@ fn version_1_files_are_still_read() {
     matches_golden("alarms.v1", alarm_block());
     matches_golden("estate.v1", manifest());
     matches_golden("bequest.v1", bequest());
-    std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/golden/listings.v1"), listings().to_frame())
-        .unwrap();
     matches_golden("listings.v1", listings());
     matches_golden("checkpoint.v1", checkpoint());
     matches_golden("segment.v1", segment());

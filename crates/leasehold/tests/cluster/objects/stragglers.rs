@@ -263,7 +263,8 @@ async fn count_through(outlive: bool, fault: impl AsyncFnOnce(&Office, &Member, 
     let heir = office.owner_after(&[leaver]).await;
     // A stale answer is likeliest from the straggler's own node.
     let apps = [office.other_than(&[leaver, heir]), leaver].map(|node| office.through(node));
-    let (answers, is_over) = (Cell::new(0), Cell::new(false));
+    // A confirmation adds one too.
+    let (answers, confirmations, is_over) = (Cell::new(0), Cell::new(0), Cell::new(false));
     let count = async |(desk, life): (usize, &Value)| {
         let (confirmed, sent, has_new_life) = (Cell::new(0), Cell::new(0), Cell::new(false));
         let client = async |app: &App, method| {
@@ -275,7 +276,10 @@ async fn count_through(outlive: bool, fault: impl AsyncFnOnce(&Office, &Member, 
                     Reply::try_to(app.request(Default::default(), &format!("/{desk}/{method}"))).await;
                 if let Some(state) = reply.ok().filter(|it| it.status.is_success()).map(|it| it.json()) {
                     let count = state["count"].as_u64().unwrap();
-                    assert!((least..=sent.get()).contains(&count), "{method} gave {count}, and not {least}");
+                    assert!(
+                        (least..=sent.get() + confirmations.get()).contains(&count),
+                        "{method} gave {count}, and not {least}"
+                    );
                     assert!(!was_replaced || state["life"] != *life, "an old instance answered");
                     confirmed.set(confirmed.get().max(count));
                     has_new_life.set(has_new_life.get() || state["life"] != *life);
@@ -294,6 +298,7 @@ async fn count_through(outlive: bool, fault: impl AsyncFnOnce(&Office, &Member, 
         if outlive {
             join_all((0..DESKS).map(async |desk| apps[0].get_when_served(&format!("/{desk}/state")).await))
                 .await;
+            confirmations.set(1);
             confirm_payments(&apps[0], &lives).await;
         }
         is_over.set(true);
