@@ -10,3 +10,4 @@
 Its work is then cut. To drain the other end instead would take a sound node out for the sake of one that is leaving.
 
 **Test.** `a_node_that_stops_is_kept_for_its_stragglers_only_while_those_that_serve_can_reach_it`.
+The tester's script no longer reaches this, since a node that stops now waits for its objects' work before it drains. So the fix has not been seen on real nodes.

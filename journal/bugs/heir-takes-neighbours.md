@@ -13,3 +13,4 @@ The old owner now waits 6 s for a silent heir, so that the failover comes first.
 Resetting the straggler alone was the other way. But what it had already written to its process's sockets can't be told from its neighbours' output, and its own work would still be cut.
 
 **Tests.** `no_write_or_work_is_lost_when_a_stragglers_heir_dies` on real nodes, and the simulation's scene `heir-dies`, which two broken variants fail.
+In one run of the tester's script on a debug build, none of 18 unmoved objects lost a payment, a socket or a call. The slowest call took 2.7 s.
