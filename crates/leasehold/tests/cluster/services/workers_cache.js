@@ -6,8 +6,17 @@ export class Stock extends DurableObject {
 
   async read(pause) {
     const answer = { count: (await this.ctx.storage.get("count")) ?? 0, reads: ++this.reads };
-    await scheduler.wait(pause);
+    await (pause < 0 ? new Promise((resolve) => (this.resume = resolve)) : scheduler.wait(pause));
     return answer;
+  }
+
+  isHolding() {
+    return Boolean(this.resume);
+  }
+
+  release() {
+    this.resume();
+    return true;
   }
 
   async add() {
@@ -59,6 +68,8 @@ export default {
         "/invalidate": () => ctx.cache.invalidate(options),
         "/imported": () => cache.purge(options),
         "/inner": () => ctx.exports.Inner.purge(options),
+        "/holding": () => env.STOCK.getByName("one").isHolding(),
+        "/release": () => env.STOCK.getByName("one").release(),
         "/env": () => Object.keys(env),
       };
       return Response.json(await ways[pathname]());

@@ -245,6 +245,24 @@ async fn each_way_to_purge_takes_what_it_names_from_every_node_and_nothing_else(
     assert_eq!(app.post("/env", "{}").await.json(), json!(["STOCK"]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_covers_an_answer_that_was_still_being_made() {
+    let (_fleet, app) = start(1).await;
+    let held = [STOCK, &[("give-pause", "-1")]].concat();
+    let overtake = async {
+        eventually("the read is held", async || {
+            (app.post("/holding", "{}").await.json() == true).then_some(())
+        })
+        .await;
+        assert_eq!(app.post("/add", "").await.json()["success"], true);
+        // The node hears of the purge before the answer comes.
+        get(&app, "/kept", &[LONG]).await.ok();
+        app.post("/release", "{}").await.ok();
+    };
+    let (old, ()) = tokio::join!(get(&app, "/stock", &held), overtake);
+    assert_eq!([old, get(&app, "/stock", STOCK).await].map(|reply| reply.json()["count"].clone()), [0, 1]);
+}
+
 /// The readers' calls are slow, so most purges come while an older count is on its way to being kept.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_reader_gets_what_a_purge_that_had_returned_covers() {
