@@ -98,6 +98,20 @@ The seat map is 50 KB, and there are 100 holds a second, half of them through ne
 
 One object took 500, 1,000 and 2,000 saved writes a second beside 2,000 reads of 20 B with a write p99 of 30, 113 and 35 ms, on the idle machine, in one run of the experiment's build. Its thread was 43% busy.
 
+Release builds then ran on an idle AMD EPYC, two clusters at a time on 16 cores each: 6313473 once, and the new one twice. The host held those cores back for 2 s in all in the old one's run, and 35 and 94 s in the new one's.
+
+| Read, offered a second | Served: 6313473 | New | A direct hold's p99 in ms: 6313473 | New |
+| --- | --- | --- | --- | --- |
+| 50 KB, 5,000 | 3,620 | All; 4,630 | Gave up | 59; 89 |
+| 50 KB, 40,000 | 2,805 | 3,744; 3,542 | 11,022 | 130; 124 |
+| One that fills the object's thread, 2,500 | All | **661**; all | 57 | 488; 42 |
+| The same, 3,500 | 1,671 | **718**; 2,181 | Gave up | 155; 710 |
+| The same, 30,000 | 2,744 | 2,738; 2,907 | 9,022 | 442; 452 |
+| 20 B, 10,000 | 6,826 | 7,924; 4,927 | Gave up | 115; 141 |
+| 20 B, 60,000 | 7,657 | **3,714; 3,192** | Gave up | 134; 194 |
+
+The bold figures are worse than before, and were not looked into. With 661 served the object's thread was 99% busy. At 60,000 it was a quarter busy, and the nodes took 6 cores.
+
 ## What stands in the way
 
 - **90% of the peak at ten times the capacity** was shown only where the object's own thread is the limit: 98%. With answers of 20 B, 40,000 a second left 86% of the best seen, the object waited for calls for 30% of the time, and nodes spent 4.2 of their 9 cores. A cheaper refusal at the door is what would mend that.

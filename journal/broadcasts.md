@@ -103,6 +103,20 @@ The first row is the study's, from a release build on 9 cores, so it is no fair 
 
 The last two have the same code for a plain broadcast, so their difference is the machine's. The CPU times include 20 writes a second to the same object. No socket closed, and no frame was skipped or repeated.
 
+Release builds then ran on an idle AMD EPYC, two clusters at a time on 12 cores each. Each figure is one run.
+
+| Build, sockets | Last receiver, median/worst in ms | Through a deploy, worst | µs a frame: object, nodes, handlers | KB a socket |
+| --- | --- | --- | --- | --- |
+| 6313473, 30,000 | 1,079/1,124 | 8.7 s | 24, 83 with annexes, 37 | 229 |
+| Gathering alone | 415/438 | | 1.9, 67 with annexes, 35 | 226 |
+| Handing over alone | 870/911 | | 24, 37, 1.2 | 88 |
+| Both | 154/176; 185/224; 210/258 | 0.9; 1.2 s, and 1.3 s through a drain | 1.9 to 2.6, 20 to 27, 0.6 to 0.8 | 87 to 89 |
+| Both, 60,000 in 4 objects | 219/253 | | 2.2, 24 with annexes, 0.3 | 86 |
+| 50 KB to 10,000: 6313473 | Nobody heard | | | 216 |
+| The same, with both | 135/146; 149/173 | | 2.9 to 3.3, 38 to 46, 2 | 98 |
+
+The 60,000 took 59 s to join, where 30,000 took 9 to 13 s.
+
 ## What stands in the way
 
 - **60 KB a socket is missed.** A socket takes 57 KB in the object's process, 8 KB at the owner and 7 KB at the entry, and the rest of the 85 is the handlers' processes. An accepted pair with no request takes only 9 KB, so the rest is

@@ -87,8 +87,11 @@ The nodes had two cores each, on an idle machine, and 600 shops had 2,400 reques
 | Handlers avoid slow nodes, and objects stay | 120 | 97 | 991 | 266 |
 | "Move shards off the nodes on which work waits", with dear moves | 1,229 | 41 | 1,311 | 209 |
 | The same | 1,130 | 30 | 1,262 | 283 |
+| "Let a second slow machine shed to nodes that have just taken groups", with cheap moves | 1,737 | 41 | 5,308 | 2,097 |
 
 The first orders came 0.6 s after the theft. With dear moves, emptying a node stalls its callers for over a second, which staying had not. In the second spell one node [found no taker](bugs/no-taker-was-free.md) for 8 to 10 s.
+
+The last row is worse, and its cause is unknown. Both slow nodes were ordered to shed in each spell. The host held the machine's cores back for 67 s in all during that run of 165 s.
 
 ## 24 borrowed machines
 

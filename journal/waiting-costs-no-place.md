@@ -61,6 +61,8 @@ Development builds, with two nodes sharing 3 cores of a busy machine, S3 Express
 
 Of the 32,000, 30,256 opened and 1,744 were refused. All that opened heard.
 
+A release build on an idle machine, from before answers were relayed in turns, took 0.72 and 0.79 s for the write with 20,000 polls, and 1.5 and 2.0 s with 20,000 streams. All heard.
+
 **Streams miss the aim of 0.5 s.** The object's own thread needs about 60 µs for each, and workerd sends nothing until it has done them all. What would mend that is what broadcasts have: the glue gathers like writes, and the node spreads them.
 
 ## Found on the way
