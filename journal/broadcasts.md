@@ -91,7 +91,27 @@ The turns that the entries took have moved to the owner with it, and a client th
 
 ## What each step gained
 
-These are development builds, with all three nodes on 3 cores of a machine whose load was 25 to 40, and the clients and the store on one more. Each row is one run of 5 broadcasts of 100 B, on a store with puts of 6 ms.
+Release builds on an idle machine: three nodes of 3 cores, the clients on 2, and puts of 6 ms. Two clusters ran at a time, on separate cores. A run has 5 broadcasts of 100 B to 30,000 sockets. The new build ran three times, once with all sockets
+at two nodes, and each other row only once. A step by itself is the new build with code that defeats the other step: an `await` after each `send`, or a `fetch` that the glue can't see.
+
+| Build | First receiver | Last, median/worst ms | µs a frame: object, nodes, annexes, handlers | KB a socket | Slowest 1% of writes beside it |
+| --- | --- | --- | --- | --- | --- |
+| 6313473 | 617 | 1,079/1,124 | 24, 51, 33, 37 | 229 | 939 ms |
+| Handing over alone | 639 | 870/911 | 24, 37, 0, 1.2 | 88 | 858 |
+| Gathering alone | 109 | 415/438 | 1.9, 37, 31, 35 | 226 | 179 |
+| Both | 76 to 84 | **154/176; 185/224; 210/258** | 1.9 to 2.6, 20 to 23, 0 to 6, 0.6 to 0.8 | 87 to 89 | 92 to 192 |
+
+A bare loop took 13.2 µs a frame there, which is 44 ms over the 9 cores. The baseline is quicker on this machine than in the study, so the gain is 5 to 7 times, and not 11.
+
+| | 6313473 | Now |
+| --- | --- | --- |
+| The worst broadcast through a deploy | 8.7 s | 0.88; 1.17 s. Through a drain, 1.27 s |
+| 50 KB to 10,000 | Every socket closed | 135; 149 ms |
+| 30,000 join in | 10.2 s | 12.6; 10.6 s |
+| A broadcast to 60,000 in 4 rooms | Not run | 219/253 ms |
+| Those 60,000 join in | Not run | 59 s. We don't know why that is five times as long as for 30,000. Two clusters shared the machine's ports |
+
+The early seats were measured by themselves only in development builds, with all three nodes on 3 cores of a machine whose load was 25 to 40, and the clients and the store on one more. Each row is one run of 5 broadcasts of 100 B, on a store with puts of 6 ms.
 The first row is the study's, from a release build on 9 cores, so it is no fair comparison.
 
 | Build, sockets | Last receiver, median/worst | Through a deploy, worst | µs a frame: object, nodes, handlers | KB a socket |
@@ -103,27 +123,14 @@ The first row is the study's, from a release build on 9 cores, so it is no fair 
 
 The last two have the same code for a plain broadcast, so their difference is the machine's. The CPU times include 20 writes a second to the same object. No socket closed, and no frame was skipped or repeated.
 
-Release builds then ran on an idle AMD EPYC, two clusters at a time on 12 cores each. Each figure is one run.
-
-| Build, sockets | Last receiver, median/worst in ms | Through a deploy, worst | µs a frame: object, nodes, handlers | KB a socket |
-| --- | --- | --- | --- | --- |
-| 6313473, 30,000 | 1,079/1,124 | 8.7 s | 24, 83 with annexes, 37 | 229 |
-| Gathering alone | 415/438 | | 1.9, 67 with annexes, 35 | 226 |
-| Handing over alone | 870/911 | | 24, 37, 1.2 | 88 |
-| Both | 154/176; 185/224; 210/258 | 0.9; 1.2 s, and 1.3 s through a drain | 1.9 to 2.6, 20 to 27, 0.6 to 0.8 | 87 to 89 |
-| Both, 60,000 in 4 objects | 219/253 | | 2.2, 24 with annexes, 0.3 | 86 |
-| 50 KB to 10,000: 6313473 | Nobody heard | | | 216 |
-| The same, with both | 135/146; 149/173 | | 2.9 to 3.3, 38 to 46, 2 | 98 |
-
-The 60,000 took 59 s to join, where 30,000 took 9 to 13 s.
-
 ## What stands in the way
 
 - **60 KB a socket is missed.** A socket takes 57 KB in the object's process, 8 KB at the owner and 7 KB at the entry, and the rest of the 85 is the handlers' processes. An accepted pair with no request takes only 9 KB, so the rest is
   what workerd keeps for the request that carries the socket. We did not find which part of that is large. The sure remedy is for a socket to need no request of its own, which means imitating hibernation in the glue.
-- **1 s through a deploy is missed.** The first receiver heard after 1.4 s, and the last 0.35 s later. The new instance must accept every socket before its constructor runs, at 19 µs each, which is 0.6 s. We did not time the freeze, the list and the process's start apart.
+- **150 ms is missed,** at 154 to 210. Half of it passes before the first receiver: the object's loop, and the put.
+- **1 s through a deploy was met in one run of two.** Broadcasts were 1.5 s apart, so one that came at the worst moment may wait longer. In the development build, the first receiver heard after 1.4 s, and the last 0.35 s later. The new instance must accept every socket before its constructor runs, at 19 µs each, which is 0.6 s. We did not time the freeze, the list and the process's start apart.
 - **The object's thread** takes 0.2 µs a socket for `getWebSockets()` and 0.6 to 0.9 µs for `send`, which reads two of workerd's getters. That is three times what the roofline allowed, and nothing leaves until the loop ends.
-- **A broadcast's tasks stand ahead of other requests** at an entry. The slowest 1% of writes beside it took 110 to 210 ms on those 3 cores.
+- **A broadcast's tasks stand ahead of other requests** at an entry. With the object's own loop, that puts the slowest 1% of writes beside it at 92 to 192 ms.
 
 ## Wrong guesses, and what tried it
 

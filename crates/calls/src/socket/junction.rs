@@ -10,8 +10,8 @@ use leasehold_model::{NamespaceId, flaw};
 use leasehold_streams::websocket::{Kind, Message};
 
 use super::{
-    BEHIND, MOST_BEHIND_BYTES, batch,
-    parcel::{Charge, PLACE_BYTES, Parcel},
+    BEHIND, batch,
+    parcel::{Charge, Lag, PLACE_BYTES, Parcel},
     spread::{Gathered, Tray},
 };
 use crate::{
@@ -130,9 +130,9 @@ pub struct Junction {
     read: u64,
     /// The gathered messages that wait for some of those.
     early: VecDeque<Gathered>,
-    /// What the caller has yet to be given, each with what it adds to `behind_bytes`.
+    /// What the caller has yet to be given, each with what it adds to `lag`.
     unsent: VecDeque<(Parcel, usize)>,
-    behind_bytes: usize,
+    lag: Lag,
     /// For those two queues themselves. A crowd of slow readers shares its messages, but not their places.
     charge: Charge,
     /// What the caller's process has been given since it last had taken all.
@@ -168,7 +168,7 @@ impl Junction {
     /// Gathered messages belong to another line from now on.
     pub fn begin_line(&mut self) {
         self.read = 0;
-        self.behind_bytes -= self.early.drain(..).map(|it| it.message.weight()).sum::<usize>();
+        self.lag.remove(self.early.drain(..).map(|it| it.message.weight()).sum::<usize>());
     }
 
     pub fn has_news_for_callee(&self) -> bool {
@@ -227,15 +227,16 @@ impl Junction {
     /// Fails if the caller is too far behind, and it then gets no more than it has begun.
     pub fn take_gathered(&mut self, tray: &Tray) -> Result<(), Failure> {
         for gathered in tray.take() {
-            if self.behind_bytes > MOST_BEHIND_BYTES || !self.backlog.admits(self.behind_bytes) {
+            if self.lag.is_too_much() || !self.backlog.admits(self.lag.bytes()) {
                 let dropped = self.unsent.drain(self.unsent.len().min(1)..).count();
                 self.caller.askers.truncate(self.caller.askers.len().saturating_sub(dropped));
                 self.is_closed &= dropped == 0;
                 self.early.clear();
-                self.behind_bytes = self.unsent.front().map_or(0, |(_, weight)| *weight);
+                self.lag = Lag::default();
+                self.lag.add(self.unsent.front().map_or(0, |(_, weight)| *weight));
                 return Err(BEHIND);
             }
-            self.behind_bytes += gathered.message.weight();
+            self.lag.add(gathered.message.weight());
             self.early.push_back(gathered);
         }
         self.queue_gathered();
@@ -247,7 +248,7 @@ impl Junction {
             let weight = message.weight();
             self.received += 1;
             if !self.queue(message, None, weight) {
-                self.behind_bytes -= weight;
+                self.lag.remove(weight);
             }
         }
         trim(&mut self.early);
@@ -271,7 +272,7 @@ impl Junction {
 
     fn next_unsent(&mut self) -> Option<Parcel> {
         let (message, weight) = self.unsent.pop_front()?;
-        self.behind_bytes -= weight;
+        self.lag.remove(weight);
         trim(&mut self.unsent);
         self.count_places();
         Some(message)
@@ -422,6 +423,17 @@ impl Junction {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reader_is_not_behind_for_one_large_message() {
+        let (backlog, tray) = (Backlog::default(), Tray::default());
+        let mut junction = Junction::new(0, None, NamespaceId([0; 16]), backlog.clone(), false);
+        let outcomes = [0, 20, 0, 17, 0].map(|megabytes: usize| {
+            tray.put(Gathered { after: 0, message: Parcel::of(false, &vec![0; megabytes << 20], &backlog) });
+            junction.take_gathered(&tray).is_ok()
+        });
+        assert_eq!(outcomes, [true, true, true, true, false]);
+    }
 
     #[test]
     fn slow_readers_of_tiny_broadcasts_are_bounded_together() {

@@ -59,8 +59,6 @@ const DELIVERY_PATIENCE: Duration = Duration::from_secs(30);
 const REJOIN_PATIENCE: Duration = Duration::from_secs(30);
 /// An object that is overloaded is asked again, well before it gives its sockets up.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(250);
-/// A socket is closed if a broadcast finds this much of earlier ones waiting for it.
-const MOST_BEHIND_BYTES: usize = 16 << 20;
 
 /// Nodes of neighbouring versions exchange it: change nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -73,3 +73,33 @@ impl Drop for Charge {
         self.set(0);
     }
 }
+
+/// How far one socket is behind with gathered messages. Its largest doesn't count, since even a prompt reader takes time over that.
+#[derive(Default)]
+pub struct Lag {
+    bytes: usize,
+    /// Since it last had none.
+    largest: usize,
+}
+
+impl Lag {
+    /// A socket is closed if a broadcast finds more than this waiting for it.
+    const MOST_BYTES: usize = 16 << 20;
+
+    pub fn add(&mut self, weight: usize) {
+        self.largest = if self.bytes == 0 { weight } else { self.largest.max(weight) };
+        self.bytes += weight;
+    }
+
+    pub fn remove(&mut self, weight: usize) {
+        self.bytes -= weight;
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_too_much(&self) -> bool {
+        self.bytes > Self::MOST_BYTES + self.largest
+    }
+}

@@ -16,9 +16,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
-    MOST_BEHIND_BYTES, REJOIN_PATIENCE,
+    REJOIN_PATIENCE,
     batch::Batch,
-    parcel::Parcel,
+    parcel::{Lag, Parcel},
     spread::{Gathered, Outlet, Spreader},
 };
 use crate::wire::Malformed;
@@ -62,7 +62,7 @@ struct Seat {
     marked: u64,
     stops: VecDeque<Stop>,
     waiting: VecDeque<Waiting>,
-    waiting_bytes: usize,
+    lag: Lag,
     /// The last batch that it has whole, if it has been cut.
     cut_after: Option<u64>,
     is_behind: bool,
@@ -90,7 +90,7 @@ impl Seat {
             && let Some(after) = self.place_of(next)
             && let Some(Waiting { message, .. }) = self.waiting.pop_front()
         {
-            self.waiting_bytes -= message.weight();
+            self.lag.remove(message.weight());
             self.send(after, message, spreader);
         }
         let needed = self.waiting.front().map_or(spread + 1, |next| next.batch);
@@ -204,13 +204,13 @@ impl Audience {
             match seat.place_of(&next).filter(|_| seat.waiting.is_empty()) {
                 _ if seat.cut_after.is_some() => {}
                 Some(after) => seat.send(after, next.message, &mut spreader),
-                None if seat.waiting_bytes > MOST_BEHIND_BYTES || state.waiting > MOST_WAITING => {
+                None if seat.lag.is_too_much() || state.waiting > MOST_WAITING => {
                     seat.is_behind = true;
                     state.waiting -= seat.cut(state.spread);
                 }
                 None => {
-                    (seat.waiting_bytes, state.waiting) =
-                        (seat.waiting_bytes + next.message.weight(), state.waiting + 1);
+                    seat.lag.add(next.message.weight());
+                    state.waiting += 1;
                     seat.waiting.push_back(next);
                 }
             }
