@@ -58,6 +58,8 @@ pub(super) struct Straggling {
     since: Instant,
     /// How long its process took over the last look, or has taken so far.
     backlog: Duration,
+    /// To its heir's gate, which may be in another region.
+    round_trip: Duration,
     /// Whether its last trial was called off for background work.
     has_timers: bool,
     _counted: Arc<()>,
@@ -66,12 +68,17 @@ pub(super) struct Straggling {
 impl Straggling {
     fn begin(all: &Stragglers, since: Instant) -> Self {
         gauge!("leasehold_stragglers").increment(1);
-        Self { since, backlog: Duration::ZERO, has_timers: false, _counted: all.count.clone() }
+        let (backlog, round_trip) = Default::default();
+        Self { since, backlog, round_trip, has_timers: false, _counted: all.count.clone() }
     }
 
     /// In a swamped process no brief one could succeed, its callers would wait anyway, and only holds relieve it.
     pub(super) fn trial(&self) -> Trial {
-        if self.backlog >= ASK_PATIENCE { Trial::LONGEST } else { Trial::brief_behind(self.backlog) }
+        if self.backlog >= ASK_PATIENCE {
+            Trial::LONGEST
+        } else {
+            Trial::brief_behind(self.backlog + self.round_trip)
+        }
     }
 }
 
@@ -116,12 +123,20 @@ impl Stay<'_> {
             }
         };
         let send_off = async {
-            // If its gate fails, the object is wanted back.
-            _ = tokio::join!(self.object.gate().pass(), time_a_look);
+            tokio::join!(self.reach_heir(), time_a_look);
             self.grant.send_off(self.host(), since + self.time_to_straggle());
         };
         Box::pin(send_off).await;
         pending().await
+    }
+
+    /// If the gate fails, the object is wanted back.
+    async fn reach_heir(&self) {
+        let gate = self.object.gate();
+        _ = gate.pass().await;
+        let asked = Instant::now();
+        _ = gate.pass().await;
+        self.grant.state.lock().straggling.iter_mut().for_each(|it| it.round_trip = asked.elapsed());
     }
 
     /// From now on.

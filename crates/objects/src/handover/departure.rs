@@ -48,7 +48,7 @@ impl Trial {
     pub const BRIEF: Self = Self { longest: BRIEF, awaits_work: false, spares_background: false };
     pub const LONGEST: Self = Self { longest: WORK_LIMIT, awaits_work: true, ..Self::BRIEF };
 
-    /// As brief as it can be in a process that takes this long to answer.
+    /// As brief as it can be where an answer takes this long to get through the process and its gate.
     pub fn brief_behind(backlog: Duration) -> Self {
         Self { longest: WORK_LIMIT.min(BRIEF + backlog * PROBES_A_CALL), ..Self::BRIEF }
     }
