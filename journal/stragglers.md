@@ -23,14 +23,14 @@ The stall grew with the number of idle carts, at 0.56 ms of CPU for each. With p
 
 A model of the last tried every order of events for one object, three nodes, two moves, two faults and two calls. It held in 2,764,388 states, and caught eight broken variants. It left out packs, sockets and time.
 
-docs/internals/moves.md has the design. These are the choices on the objects' side.
+docs/internals/moves.md has the design. [Storage's side](shards-leave-at-once.md) has an entry of its own. These are the choices on the objects' side.
 
 | Question | Answer | Why |
 | --- | --- | --- |
 | Who is listed? | Every open object | Only workerd knows who is idle, and nothing may wait for it |
 | When does a straggler first hold calls? | After the heir's gate has passed for it | Until then it has nowhere to go, and without a leader that may be long |
 | How does it leave? | By a deploy's [departure](leaving-one-by-one.md), with a later deadline | No new state machine. A deploy that comes meanwhile only shortens the deadline |
-| And its timers? | They get 30 s first, with calls served | A deploy cuts them at the next call, since it waits. Moves had always spared them |
+| And its timers? | For 30 s, a trial that finds one is called off | A deploy cuts them at the next call, since it waits. Moves had always spared them |
 | Thousands of idle carts? | They are closed, and go when called, when asleep, or at 200 a second on a node that is not busy | workerd drops an instance after 10 s, and it then needs no abort. A process that has nothing else is ended whole |
 | Do those tie their process to the heir meanwhile? | No. Their alarms are stopped and their grants revoked first | Otherwise an heir's death would reset their neighbours, and each outbound call would ask every heir, for 10 s |
 | Could they be given back then, with no abort at all? | Not built | That would rest on the glue's word where we now have the ring's, and a sleeping instance may still write its file out |
@@ -50,5 +50,26 @@ docs/internals/moves.md has the design. These are the choices on the objects' si
 | Old code answers after a deploy has returned | Owners name the nodes with their stragglers, and any heir that they know of. Each node that is named first waits for the change, and then for its old code. One that can't be asked keeps the deploy waiting for 42 s, as an owner does |
 | An alarm is late, since the heir's try met a straggler | The heir offers it again as soon as the object is back |
 | A node of 0.5.0 meets the new answer | Nothing straggles below format 5 |
-| A whole cluster stops, and work loses the 30 s that it had | A node with no heir waits for work, and for the stragglers of its shards, and then holds calls as before |
+| A whole cluster stops, and work loses the 30 s that it had | A node still waits for work before it drains. One with no heir also waits for the stragglers of its shards |
 
+## What we got wrong
+
+The first form passed its nine tests on real nodes at the first run, and then nearly all the older tests of moves. Each of these showed only afterwards.
+
+| Guess | What happened | Change |
+| --- | --- | --- |
+| A deploy's departure would do for a swamped process | With 256 buyers on 32 shops, objects were still there after 90 s. Each look took over 0.5 s, so each got a trial of 0.15 s, which failed and reset its rounds. A deploy hides that behind its 30 s | Such a process's stragglers get the longest trial at once. They all hold together, so it drains |
+| The older test of that case still showed something | It read the log as soon as the shards had moved, which was now before any object had | It waits for the stragglers |
+| 3.4 s is enough for the tidying after a call | It takes four or more of the process's turns, which were 1.2 s each. The log reported cuts of finished work | A long trial counts looks for up to 8 s |
+| Calls in flight end within 0.15 s | With the heir 75 ms away, a seat map was still on its old node 4 s after the move, when that region was cut off. We infer failed trials | The first trial grows with the round trip |
+| A node that stops needn't wait for work first | [The rest of the cluster may be stopping too](bugs/stop-cuts-stragglers.md) | It waits again |
+| A few looks before the departure would spare timers | [A call or a socket hid them](bugs/move-cuts-timers.md) | Trials spare them |
+
+## What is left
+
+- Orders that each wait for a webhook, and overlap for 30 s of a drain or 5 minutes of another move. The last are cut.
+- A process whose turns take over a second, and that other objects keep full. A trial of 8 s is then too short for a call, its payment and their tidying, so the object stays, and holds its calls for 8 s in every 32. The test of a backlog
+  failed in this way when its cores were shared with other clusters, and once logged a cut of background work even after the change above.
+- A node with a fault, or with no heir, still holds a group's calls. So the old path can't simply go with format 4: those two cases must first force their objects out one by one.
+- The manner of leaving follows "over half busy", which is measured every second or two. An opening is quicker than that, so its first idle carts may be aborted while the node is full.
+- We did not time idle stragglers' pacing, the early revocation or the longer first trial by themselves.

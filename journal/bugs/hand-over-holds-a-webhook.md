@@ -7,7 +7,7 @@ The same happens if the payment waits at a reserved object, or behind an earlier
 
 **Cause.** Nothing tells that call from a new order, and new orders would keep the work from ever ending.
 
-In a deploy, an object now [serves on while it has work](../leaving-one-by-one.md). What follows still holds for a move, and for a deploy's last 8 s.
+In [a deploy](../leaving-one-by-one.md) or [a move](../stragglers.md), an object now serves on while it has work. What follows still holds for the last 8 s of either, and for a move that holds calls.
 
 ## The attempt
 
