@@ -6,7 +6,7 @@
 
 **Cause.** A [straggler](../stragglers.md) looked for timers before it began to depart, and stopped looking if it had a socket, a stream or a call in flight. A call hides a timer, and calls pile up while the heir adopts the shard.
 
-**Fix.** A trial's hold is the one moment at which a busy object has no call, so the trial looks. For the first 30 s it is called off if background work outlasts the calls by 50 ms. The object then serves until a look finds none, or tries again after 1.5 s.
+**Fix.** A trial's hold is the one moment at which a busy object has no call, so the trial looks. For the first 30 s it is called off if background work outlasts the calls by a third of the trial, which is 50 ms as a rule. The object then serves until a look finds none, or tries again after 1.5 s.
 Only a socket that can't hibernate ends that, since it looks like a timer and never stops.
 
 **Tests.** `timers_outlast_a_move_though_their_objects_have_sockets_or_are_never_without_a_call`, `a_stream_in_a_result_outlasts_a_move_in_a_long_pause`

@@ -31,8 +31,6 @@ use super::{
 pub const MOST_ABORTS: u32 = 40;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const MOST_FOR_LOOKS: Duration = Duration::from_secs(3);
-/// What a call leaves behind looks like background work for a moment.
-const TIDYING: Duration = Duration::from_millis(50);
 const REST: Duration = Duration::from_millis(100);
 
 /// The record of a closing may come just after the answer to the abort.
@@ -417,8 +415,8 @@ impl HandOver {
             _ if facts.has_promised_calls => Action::Wait(Some(self.grace.limit().min(now + REST))),
             _ => {
                 let sparing = self.trial.filter(|trial| trial.spares_background);
-                let grace =
-                    if sparing.is_some_and(|it| it.longest < WORK_LIMIT) { TIDYING } else { CALL_GRACE };
+                // The tidying after a call looks like a timer, and is slow where calls are.
+                let grace = sparing.map_or(CALL_GRACE, |trial| CALL_GRACE.min(trial.longest / 3));
                 let ends = self.grace.limit().min(self.busy_at + grace + self.looked_for);
                 match self.await_work(now, facts, ends) {
                     Some(action) => action,

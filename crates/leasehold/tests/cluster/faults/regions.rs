@@ -111,7 +111,7 @@ impl World {
         inside.iter().for_each(|ip| self.fleet.network.cut(*ip, Cut::Both, outside));
     }
 
-    /// Waits until every node serves and owns shards, and none is moving.
+    /// Waits until every node serves and owns shards, and no shard or object is moving.
     async fn at_rest(&self) {
         eventually("the shards are home", async || {
             let status = self.fleet.status().await;
@@ -121,6 +121,13 @@ impl World {
             (nodes.len() == self.fleet.nodes.len() && all_serve && is_still).then_some(())
         })
         .await;
+        let home = std::time::Instant::now();
+        for node in &self.fleet.nodes {
+            let has_none =
+                async || (self.fleet.metric(node, "leasehold_stragglers").await == 0.0).then_some(());
+            eventually("the objects are home", has_none).await;
+        }
+        eprintln!("the last object followed its shard after {:.1?}", home.elapsed());
     }
 
     async fn finish(self) -> (Vec<Summary>, Fleet) {
