@@ -52,6 +52,43 @@ docs/internals/moves.md has the design. [Storage's side](shards-leave-at-once.md
 | A node of 0.5.0 meets the new answer | Nothing straggles below format 5 |
 | A whole cluster stops, and work loses the 30 s that it had | A node still waits for work before it drains. One with no heir also waits for the stragglers of its shards |
 
+## Measured
+
+Three nodes of three cores, one shop with 24 seat maps, MinIO in memory, and release builds in turn on a machine of 32 AMD EPYC cores. A drain ran on one half of it while the openings ran on the other. No answer was wrong.
+The new build has all of this round's changes, placement's among them, so **the gain is not the stragglers' alone.** It is from before the last three changes in the next section.
+
+A drain at 2,400 requests a second, with 120 payments, webhooks, alarms and streams of 4 s in flight. Each cell has both runs.
+
+| | 6313473 | Stragglers |
+| --- | --- | --- |
+| Objects open on the node | 3,542; 7,824 | 3,531; 3,726 |
+| Its share of busy cores, % | 34; 55 | 33; 42 |
+| Shards handed over after, s | 13.0; 12.9 | 0.30; 0.31 |
+| The node had gone after, s | 14.7; 14.7 | 5.2; 5.7 |
+| Longest write before, ms | 182; 100 | 129; 195 |
+| Longest request in 24 s, ms | 1,491; 1,884 | 512; 549 |
+| Write p99 in those, ms | 1,024; 1,114 | 193; 152 |
+| Seconds with a write p99 over 250 ms | 6; 5 | 1; 1 |
+| Failed attempts | 0; 188 | 0; 0 |
+| Longest call to an object with a job, ms | 585; 1,273 | 150; 282 |
+| Jobs cut | 0; 0 | 0; 0 |
+
+**The aim of 250 ms is missed, and on an easier case than was asked for:** the node had a third of the 10,000 objects, and half of the 70% load. These are whole requests, which may meet a cart's and a seat map's departure in turn. We have not traced the half second.
+A node now waits for its objects' work before it drains, which would have put the hand-over off by about 4 s here. The old build cut no job since the jobs had stopped coming when it held calls.
+
+An unannounced opening of 3,500 requests a second within 1 s, six times for each build.
+
+| | 6313473 | Stragglers |
+| --- | --- | --- |
+| The split was ordered after, s | 0.79 to 0.93 | 0.64 to 0.76 |
+| From the order to the hand-over, s | 0.27 to 0.52 | 0.02 to 0.05; twice 0.22 |
+| The heirs' first answers came after, s | Not logged | 0.71 to 0.97 |
+| Write p99 in 8 s, ms | 252; 319; 356; 397; 451; 582 | 131; 143; 164; 178; 188; 250 |
+| Longest write, ms | 401 to 688 | 174 to 385 |
+
+The aim of 1 s in the opening is met. Heirs that serve after 0.7 s are narrowly missed, and nearly all of that time is before the order. So is 100 ms from the third second: single seconds had 55 to 256 ms, with the load on all nine cores.
+We ran no announced sale, no node that had lost its cores, and no move of 30,000 sockets.
+
 ## What we got wrong
 
 The first form passed its nine tests on real nodes at the first run, and then nearly all the older tests of moves. Each of these showed only afterwards.
@@ -61,7 +98,7 @@ The first form passed its nine tests on real nodes at the first run, and then ne
 | A deploy's departure would do for a swamped process | With 256 buyers on 32 shops, objects were still there after 90 s. Each look took over 0.5 s, so each got a trial of 0.15 s, which failed and reset its rounds. A deploy hides that behind its 30 s | Such a process's stragglers get the longest trial at once. They all hold together, so it drains |
 | The older test of that case still showed something | It read the log as soon as the shards had moved, which was now before any object had | It waits for the stragglers |
 | 3.4 s is enough for the tidying after a call | It takes four or more of the process's turns, which were 1.2 s each. The log reported cuts of finished work | A long trial counts looks for up to 8 s |
-| Calls in flight end within 0.15 s | With the heir 75 ms away, a seat map was still on its old node 4 s after the move, when that region was cut off. We infer failed trials | The first trial grows with the round trip |
+| Calls in flight end within 0.15 s | With the heir 75 ms away, a seat map was still on its old node 4 s after the move, when that region was cut off. We infer failed trials | The first trial grows with the round trip. The last object still took 1 to 4 s to follow, so the test now waits for that before its next cut |
 | A node that stops needn't wait for work first | [The rest of the cluster may be stopping too](bugs/stop-cuts-stragglers.md) | It waits again |
 | A few looks before the departure would spare timers | [A call or a socket hid them](bugs/move-cuts-timers.md) | Trials spare them |
 
@@ -70,6 +107,7 @@ The first form passed its nine tests on real nodes at the first run, and then ne
 - Orders that each wait for a webhook, and overlap for 30 s of a drain or 5 minutes of another move. The last are cut.
 - A process whose turns take over a second, and that other objects keep full. A trial of 8 s is then too short for a call, its payment and their tidying, so the object stays, and holds its calls for 8 s in every 32. The test of a backlog
   failed in this way when its cores were shared with other clusters, and once logged a cut of background work even after the change above.
+- An object depends on its old node until it has left, and `status` shows its shard as at rest meanwhile. Only the metric `stragglers` tells.
 - A node with a fault, or with no heir, still holds a group's calls. So the old path can't simply go with format 4: those two cases must first force their objects out one by one.
 - The manner of leaving follows "over half busy", which is measured every second or two. An opening is quicker than that, so its first idle carts may be aborted while the node is full.
 - We did not time idle stragglers' pacing, the early revocation or the longer first trial by themselves.
