@@ -10,3 +10,5 @@ One machine can't answer these, since they are about hosts that take their guest
 4. When have half, 90% and all of the machines finished each step of an opening and of a failover?
 
 A small fleet goes first, with one question: does `leasehold-check fleet`, which has only run on loopback, work on separate machines? A mistake at full size costs 22 core-hours a minute.
+
+A second small fleet asks: on machines whose hosts really take their cores, do the controller and moves that leave at once lower write p99, or do they thrash? 24 nodes are the fewest that have scribes, several slow machines at once, and room to avoid them.
