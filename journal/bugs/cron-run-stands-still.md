@@ -26,6 +26,8 @@ We first blamed the lost trust. To keep it through a slow answer would also keep
 on a loaded machine). By reading, it needs one slow proof and then the saving of its mark, and two proofs in a row outlast 30 s. It is only late. Marking a run as soon as a proof is overdue would shorten that,
 but a node that is cut from the store would then make its heir wait 37.5 s, so we left it.
 
+Since a save takes one round trip, that first stand has lasted 18 to over 22 s, in eight runs side by side on four cores. The expected failure allowed 22 s in all, so it stopped showing in five of them, and once in CI. It now asks for a step within 12 s, which is stricter.
+
 **Tests.** `services::cron_fence::a_run_goes_on_with_no_coordinator_and_a_slow_store`, and `cron::tests::every_heir_of_a_slow_run_knows_that_it_is`.
 
 **Cost.** Two reads a second from a node that has a run and no lease. A slow run is repeated 37.5 s after its node's seal. A schedule has a new table, `slow_runs`, which older builds ignore, as they do the claim's new field. A run still stands while a proof takes over 30 s, or its schedule's owner can't be reached.

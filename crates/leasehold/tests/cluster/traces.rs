@@ -83,8 +83,10 @@ async fn a_collector_gets_the_sampled_spans_of_a_function_that_asks_and_none_of_
     assert_eq!(traced_of_100("/unasked").await, 0);
 
     deploy(json!({ "enabled": true })).await;
-    eventually("every process traces", async || (traced_of_100("/").await == 100).then_some(())).await;
-    find("cloudflare.entrypoint", "Till").await;
+    // The object serves on in its old process while it has calls, so it may miss the first that are traced.
+    let is_till_traced = || all().iter().any(|span| span["cloudflare.entrypoint"] == "Till");
+    let all_trace = async || (traced_of_100("/").await == 100 && is_till_traced()).then_some(());
+    eventually("every process traces", all_trace).await;
     let reply = app.get("/pay").await;
     let (price, write) = (find("name", "price").await, find("name", "durable_object_storage_setAlarm").await);
     for handler in ["alarm", "queue"] {
