@@ -67,6 +67,7 @@ impl Ingress {
         leasehold_timing::enter(Phase::Door);
         self.admission.before_calling(lane, &url).await?;
         let _expected = wait_for_arrears(&self.runtimes, version, &request).await?;
+        let may_be_poll = crate::admission::may_be_poll(&request);
         let run = pin!(async {
             leasehold_timing::enter(Phase::Starting);
             let code = self.runtimes.versions().get(version).await.map_err(|error| {
@@ -105,6 +106,6 @@ impl Ingress {
         if let Some(start) = self.runtimes.replacement(function, version).filter(|_| depth == 0) {
             Box::pin(self.admission.wait_for(start)).await;
         }
-        self.admission.admit(tenant, lane, version, run).await
+        self.admission.admit(tenant, lane, version, may_be_poll, run).await
     }
 }

@@ -85,6 +85,12 @@ impl Lane {
     }
 }
 
+/// A handler may hold an upload in its heap for as long as it waits, so only the tenant's usual limit keeps that heap from filling.
+pub(crate) fn may_be_poll(request: &Request) -> bool {
+    const MOST_BYTES: u64 = 4096;
+    request.method().is_safe() || request.body().size_hint().upper().is_some_and(|bytes| bytes <= MOST_BYTES)
+}
+
 /// Marks a request that a function has made. That may have answered its own client already.
 #[derive(Clone, Copy)]
 pub(crate) struct FromFunction;
@@ -270,6 +276,7 @@ impl Admission {
         tenant: &Tenant,
         lane: Lane,
         version: VersionId,
+        may_be_poll: bool,
         mut work: impl Future<Output = Answer> + Unpin,
     ) -> Answer {
         let (key, limit) = ((tenant.id, lane.section()), tenant.limits.concurrent_requests as usize);
@@ -283,11 +290,12 @@ impl Admission {
         let early = timeout(hold, &mut work).await.ok();
         turn.step_aside();
         let (turn, is_slow) = (Arc::new(Mutex::new(turn)), early.is_none());
-        if is_slow {
+        let is_watched = is_slow && may_be_poll;
+        if is_watched {
             self.0.park_once_it_only_waits(&turn, version);
         }
         let response = if let Some(answer) = early { answer } else { work.await }?;
-        if !is_slow && response.body().size_hint().exact().is_none() {
+        if !is_watched && response.body().size_hint().exact().is_none() {
             self.0.park_once_it_only_waits(&turn, version);
         }
         if !response.status().is_server_error() {

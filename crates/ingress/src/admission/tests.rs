@@ -52,6 +52,7 @@ async fn offer(
                 &tenant,
                 Lane::of(FunctionId([function; 16]), &Method::GET, &format!("/api/{number}")),
                 PROMPT,
+                true,
                 handler,
             )
             .await
@@ -99,7 +100,7 @@ async fn requests_that_are_stuck_keep_no_other_path_of_their_function_waiting() 
         let (tenant, arrived) = (Tenant::new(TenantId([0; 16]), "a", GroupId(0)), Instant::now());
         let (lane, handler) =
             (Lane::of(FunctionId([0; 16]), &Method::GET, "/health"), ready(Ok(Response::default())));
-        door.admit(&tenant, lane, PROMPT, handler).await.ok().map(|_| arrived.elapsed())
+        door.admit(&tenant, lane, PROMPT, true, handler).await.ok().map(|_| arrived.elapsed())
     };
     let (stuck, other) = tokio::join!(offer(&door, 2000, |_| 0, 60_000 * MS), other);
     assert!(stuck.contains(&None));
@@ -108,6 +109,11 @@ async fn requests_that_are_stuck_keep_no_other_path_of_their_function_waiting() 
 
 /// Gives how many of 3,000 requests that never end get in, under a limit of 100, and whether another kind then does.
 async fn fill(version: VersionId, is_streamed: bool) -> (usize, bool) {
+    fill_with(version, is_streamed, 0).await
+}
+
+async fn fill_with(version: VersionId, is_streamed: bool, upload_bytes: usize) -> (usize, bool) {
+    let request = || http::Request::post("/room").body(Body::from(vec![0; upload_bytes])).unwrap();
     let (door, mut tenant) = (door(false, |_| 0.1), Tenant::new(TenantId([0; 16]), "a", GroupId(0)));
     tenant.limits.concurrent_requests = 100;
     let (lane, inside) = (|method| Lane::of(FunctionId([0; 16]), &method, "/room"), Mutex::new(0));
@@ -120,13 +126,15 @@ async fn fill(version: VersionId, is_streamed: bool) -> (usize, bool) {
             }
             Ok(Response::new(Body::from_stream(futures::stream::pending::<std::io::Result<Vec<u8>>>())))
         });
-        if let Ok(_response) = door.admit(&tenant, lane(Method::GET), version, handler).await {
+        if let Ok(_response) =
+            door.admit(&tenant, lane(Method::GET), version, may_be_poll(&request()), handler).await
+        {
             pending::<()>().await;
         }
     };
     let write = async {
         sleep(40_000 * MS).await;
-        let write = door.admit(&tenant, lane(Method::POST), version, ready(Ok(Response::default())));
+        let write = door.admit(&tenant, lane(Method::POST), version, true, ready(Ok(Response::default())));
         let is_served = timeout(MS, write).await.is_ok_and(|it| it.is_ok());
         (*inside.lock(), is_served)
     };
@@ -142,4 +150,10 @@ async fn polls_and_streams_take_no_place_unless_their_process_has_a_queue() {
         assert_eq!(fill(PROMPT, is_streamed).await, (1600, true));
         assert_eq!(fill(QUEUED, is_streamed).await, (100, false));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_keep_their_places_until_they_are_answered() {
+    assert!(fill_with(PROMPT, false, 100_000).await.0 <= 100);
+    assert_eq!(fill_with(PROMPT, true, 100_000).await, fill(PROMPT, true).await);
 }
