@@ -26,7 +26,7 @@ We first blamed the lost trust. To keep it through a slow answer would also keep
 on a loaded machine). By reading, it needs one slow proof and then the saving of its mark, and two proofs in a row outlast 30 s. It is only late. Marking a run as soon as a proof is overdue would shorten that,
 but a node that is cut from the store would then make its heir wait 37.5 s, so we left it.
 
-Since a save takes one round trip, that first stand has lasted 18 to over 22 s, in eight runs side by side on four cores. The expected failure allowed 22 s in all, so it stopped showing in five of them, and once in CI. It now asks for a step within 12 s, which is stricter.
+Since a save takes one round trip, that first stand has lasted 18 to over 22 s, in eight runs side by side on four cores. The expected failure allowed 22 s in all, so it stopped showing in five of them, and once in CI. We first asked for a step within 12 s. A second reader objected that a fix which met the old limit would then go unnoticed. So the limit stays, and the failure is expected only at times. No test now tells when it is fixed.
 
 **Tests.** `services::cron_fence::a_run_goes_on_with_no_coordinator_and_a_slow_store`, and `cron::tests::every_heir_of_a_slow_run_knows_that_it_is`.
 
