@@ -94,6 +94,8 @@ The answer is not sent back through the node, since workerd sends a whole body b
 
 ## Copies of the Cache API's entries
 
+These were built, measured and **taken out again**. They are in the commit "Answer matches of a hot cache entry from a copy on the reader's node".
+
 Its docs promise that a delete holds everywhere once it returns. Recalling copies would need a message for each put of a hot entry, and a dead reader would hold that put for its whole loan.
 So a loan is only 50 ms, and a change waits it out. A loan ends when its entry expires, so the usual put, after a miss, waits for none. An entry is lent only after 32 matches, or a counter that
 is matched and put in turn would take 63 ms a step. A reader in another region gains nothing, since its loan is over when it arrives.

@@ -150,14 +150,6 @@ struct Shared {
     is_hurried: AtomicBool,
 }
 
-pub struct Epochs(Map);
-
-impl Epochs {
-    pub fn of(&self, shard: leasehold_model::ShardId) -> leasehold_model::Epoch {
-        self.0.holdings.get(shard).epoch
-    }
-}
-
 /// It stops once every clone is dropped.
 #[derive(Clone)]
 pub struct Member {
@@ -293,11 +285,6 @@ impl Member {
     /// Every node that has not been expired, this one included.
     pub fn nodes(&self) -> Vec<Arc<Node>> {
         self.shared.view.borrow().map.live_nodes().cloned().collect()
-    }
-
-    /// Every shard's newest epoch that this node knows of now.
-    pub fn epochs(&self) -> Epochs {
-        Epochs(self.shared.view.borrow().map.clone())
     }
 
     /// The groups whose shards have owners, or wait for them.

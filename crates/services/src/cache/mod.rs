@@ -5,7 +5,6 @@
 //! be served again. While an owner can't be reached, its entries miss. So they do for an owner that
 //! can't show that it still is one, since a delete may have gone to its heir.
 
-mod copies;
 mod file;
 mod policy;
 mod removal;
@@ -39,7 +38,7 @@ use leasehold_storage::Storage;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
-use self::{copies::Copies, store::Store};
+use self::store::Store;
 pub use self::{
     store::fuzz,
     workers::{Scope, WorkersCache},
@@ -86,7 +85,6 @@ fn key_of(url: String, cf: &[u8]) -> String {
 pub(crate) struct Cache {
     node: NativeNode,
     store: Arc<Store>,
-    copies: Arc<Copies>,
     unread: Shares,
     removals: Shares,
     /// Apart from `removals`, since every put takes one while the node is out of touch, and few turn out to need it.
@@ -104,14 +102,13 @@ impl Service for Cache {
     fn start(Node { native: node, .. }: &Node) -> Self {
         let store = Arc::new(Store::new(node.env.clone(), node.dir.clone()));
         let (swept, member) = (Arc::downgrade(&store), node.member.clone());
-        let (workers, copies) = (WorkersCache::new(node.clone()), Arc::new(Copies::new()));
-        let also_swept = (workers.clone(), copies.clone());
+        let workers = WorkersCache::new(node.clone());
+        let also_swept = workers.clone();
         tokio::spawn(async move {
             while let Some(store) = swept.upgrade() {
-                let (catalog, (workers, copies)) = (member.catalog(), also_swept.clone());
+                let (catalog, workers) = (member.catalog(), also_swept.clone());
                 _ = tokio::task::spawn_blocking(move || {
                     workers.sweep();
-                    copies.clear();
                     store.sweep(|id| catalog.tenant(id).is_none() && catalog.revision(id) > 0)
                 })
                 .await;
@@ -121,7 +118,6 @@ impl Service for Cache {
         Self {
             node: node.clone(),
             store,
-            copies,
             workers,
             unread: Shares::new(UNREAD_BYTES),
             removals: Shares::new(removal::MOST_UNFINISHED),
@@ -172,7 +168,7 @@ impl Cache {
         let shard =
             ObjectKey { kind: crate::kv::KIND, namespace: NamespaceId(tenant.id.0), id }.shard(tenant.group);
         let (method, epoch) = (request.method().clone(), self.node.member.epoch(shard));
-        let answer = self.ask_nearest(tenant.id, shard, id, request).await;
+        let answer = self.ask_owner(tenant.id, shard, id, request).await;
         if method == Method::PUT && !answer.as_ref().is_some_and(has_replaced) {
             self.remove_surely(tenant.id, shard, id).await;
         } else if method == Method::PUT {
@@ -251,9 +247,6 @@ impl Cache {
         request: Request,
     ) -> Response {
         let (key, method) = ((id, self.node.member.epoch(shard)), request.method().clone());
-        if matches!(method.as_str(), "PUT" | "PURGE") {
-            self.outlast_earlier_owners(shard, key.1).await;
-        }
         let response = match method.as_str() {
             "GET" => match self.store.find(&key, &request.into_parts().0.headers).await {
                 Some(hit) => hit,
@@ -268,7 +261,7 @@ impl Cache {
                 let Some(ticket) = ticket else { return StatusCode::CONFLICT.into_response() };
                 return self.store.put(tenant, key, ticket, request).await.into_response();
             }
-            "PURGE" if self.store.remove(key).await => StatusCode::OK.into_response(),
+            "PURGE" if self.store.remove(key) => StatusCode::OK.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),
         };
         if is_still_owner(&self.node, storage, shard).await { response } else { unanswered(&method) }

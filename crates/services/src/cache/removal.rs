@@ -7,7 +7,7 @@ use http::{HeaderValue, Method, StatusCode};
 use leasehold_member::Owner;
 use leasehold_model::{Epoch, ObjectId, ShardId, TenantId};
 
-use super::{Cache, PATIENCE, bodiless, copies::LOAN, outlasting, path_of, unanswered};
+use super::{Cache, PATIENCE, bodiless, path_of, unanswered};
 
 /// Asks a node that is not the owner to take a delete there.
 pub const PASS_ON: &str = "leasehold-pass-on";
@@ -29,8 +29,6 @@ impl Cache {
         {
             leasehold_tasks::spawn(async move { (removal.await, drop(share)) });
         }
-        // The entry may have gone with an owner that had lent it.
-        self.node.env.sleep(outlasting(LOAN)).await;
     }
 
     /// A node that is out of touch may have given its put to a former owner. It learns that later, so the put doesn't wait.

@@ -1,16 +1,6 @@
 //! One node's cache entries: small bodies in memory and large ones in files, under one budget.
 
-use std::{
-    collections::HashMap,
-    io,
-    ops::Range,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{io, ops::Range, path::Path, sync::Arc};
 
 use axum::{
     extract::Request,
@@ -18,14 +8,12 @@ use axum::{
 };
 use bytes::{Bytes, BytesMut};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use leasehold_model::{Env, Epoch, Lru, ObjectId, Shares, TenantId, Tick};
-use parking_lot::Mutex;
+use leasehold_model::{Env, Epoch, Lru, ObjectId, Shares, TenantId};
 
 use super::{
     REASON, STATUS,
-    copies::{LENT, LOAN, wait_until},
     file::BodyFile,
-    outlasting, policy,
+    policy,
     tickets::{Ticket, Tickets},
 };
 use crate::wire::{self, Incoming};
@@ -33,16 +21,14 @@ use crate::wire::{self, Incoming};
 const BUDGET_BYTES: usize = 256 << 20;
 /// A byte on disk counts this many times less than one in memory.
 const DISK_DISCOUNT: u64 = 16;
-pub(super) const IN_MEMORY_BYTES: usize = 256 << 10;
-/// An entry is lent once it has been matched so often, so one that keeps changing makes no change wait.
-const MATCHES_BEFORE_LENDING: u32 = 32;
+const IN_MEMORY_BYTES: usize = 256 << 10;
 const HEADERS: usize = 256;
 /// A large body is not kept if its tenant has its share of these.
 const FILES_WRITTEN_AT_ONCE: u64 = 32;
 
 pub(super) type Key = (ObjectId, Epoch);
 
-pub(super) struct Entry {
+struct Entry {
     ticket: Ticket,
     tenant: TenantId,
     variant: [u8; 32],
@@ -51,9 +37,6 @@ pub(super) struct Entry {
     expires_ms: u64,
     size: u64,
     body: Kept,
-    matches: AtomicU32,
-    /// When no copy of an earlier entry is left. A match waits for that, or a later one might get the older.
-    alone_from: Tick,
 }
 
 enum Kept {
@@ -66,43 +49,35 @@ pub(super) struct Store {
     dir: Arc<Path>,
     entries: Lru<Key, Arc<Entry>>,
     tickets: Tickets,
-    /// When each lent entry's copies are gone, though the entry may go sooner. It is held while one is lent or changed.
-    loans: Mutex<HashMap<Key, Tick>>,
     writers: Shares,
 }
 
 impl Store {
     pub fn new(env: Env, dir: Arc<Path>) -> Self {
         let (entries, writers) = (Lru::new(BUDGET_BYTES), Shares::new(FILES_WRITTEN_AT_ONCE));
-        Self { env, dir, entries, tickets: Tickets::new(), loans: Mutex::default(), writers }
+        Self { env, dir, entries, tickets: Tickets::new(), writers }
     }
 
     pub fn ticket(&self, key: Key) -> Ticket {
         self.tickets.issue(key)
     }
 
-    pub async fn remove(&self, key: Key) -> bool {
-        let removed = self.replace(key, self.ticket(key), None).await;
+    pub fn remove(&self, key: Key) -> bool {
+        let removed = self.replace(key, self.ticket(key), None);
         removed.is_some_and(|entry| entry.expires_ms > self.env.wall_ms())
     }
 
     /// Takes out what an earlier ticket put, even if this one is void: the function meant to replace it.
-    async fn replace(&self, key: Key, ticket: Ticket, new: Option<(Entry, usize)>) -> Option<Arc<Entry>> {
-        let (old, alone_from) = self.tickets.spend(key, ticket, |is_good| {
-            let loans = self.loans.lock();
-            let alone_from = loans.get(&key).copied().unwrap_or_default();
+    fn replace(&self, key: Key, ticket: Ticket, new: Option<(Entry, usize)>) -> Option<Arc<Entry>> {
+        self.tickets.spend(key, ticket, |is_good| {
             let old = self.entries.get(&key).filter(|old| old.ticket < ticket);
             match new {
-                Some((entry, weight)) if is_good => {
-                    self.entries.insert(key, Arc::new(Entry { alone_from, ..entry }), weight)
-                }
+                Some((entry, weight)) if is_good => self.entries.insert(key, Arc::new(entry), weight),
                 _ if old.is_some() => drop(self.entries.remove(&key)),
                 _ => {}
             }
-            (old, alone_from)
-        });
-        wait_until(&self.env, alone_from).await;
-        old
+            old
+        })
     }
 
     /// Erases what has expired, and what deleted tenants left.
@@ -114,8 +89,6 @@ impl Store {
             erased.extend((!is_kept).then(|| entry.clone()));
             is_kept
         });
-        let now = self.env.now();
-        self.loans.lock().retain(|_, end| *end > now);
     }
 
     /// The request's body is a whole HTTP response.
@@ -124,7 +97,7 @@ impl Store {
         let mut body = Incoming::new(body);
         let entry = self.receive(tenant, ticket, &request.headers, &mut body).await;
         let status = if entry.is_some() { StatusCode::NO_CONTENT } else { StatusCode::PAYLOAD_TOO_LARGE };
-        self.replace(key, ticket, entry).await;
+        self.replace(key, ticket, entry);
         body.drain().await;
         status
     }
@@ -150,81 +123,26 @@ impl Store {
             let file = BodyFile::write(&self.dir, start, body).await.ok()?;
             (file.size, head_bytes + (file.size / DISK_DISCOUNT) as usize, Kept::OnDisk(file.into()))
         };
-        let (entry, of_headers) = Entry::new(tenant, request, status, headers, size, body);
-        Some((Entry { ticket, expires_ms, ..entry }, weight + of_headers))
+        let weight = weight + headers.len() * size_of::<(HeaderName, HeaderValue)>();
+        let variant = policy::variant(request, &headers);
+        Some((Entry { ticket, tenant, variant, status, headers, expires_ms, size, body }, weight))
     }
 
     pub async fn find(&self, key: &Key, request: &HeaderMap) -> Option<Response> {
         let entry = self.entries.get(key).filter(|entry| entry.expires_ms > self.env.wall_ms())?;
-        wait_until(&self.env, entry.alone_from).await;
-        let mut response = entry.answer(request).await?;
-        let is_hot = entry.matches.fetch_add(1, Relaxed) >= MATCHES_BEFORE_LENDING;
-        let is_whole = response.status() == entry.status && matches!(entry.body, Kept::InMemory(_));
-        if is_hot && is_whole && request.contains_key(LENT) {
-            let loan = self.lend(key, &entry).map(|loan| HeaderValue::from(loan.as_micros() as u64));
-            response.headers_mut().extend(loan.map(|loan| (HeaderName::from_static(LENT), loan)));
-        }
-        Some(response)
-    }
-
-    fn lend(&self, key: &Key, entry: &Arc<Entry>) -> Option<Duration> {
-        let mut loans = self.loans.lock();
-        self.entries.get(key).filter(|current| Arc::ptr_eq(current, entry))?;
-        let loan = LOAN.min(Duration::from_millis(entry.expires_ms.saturating_sub(self.env.wall_ms())));
-        let end = loans.entry(*key).or_default();
-        *end = (self.env.now() + outlasting(loan)).max(*end);
-        Some(loan)
-    }
-}
-
-impl Entry {
-    /// With the weight of its headers.
-    fn new(
-        tenant: TenantId,
-        request: &HeaderMap,
-        status: StatusCode,
-        headers: HeaderMap,
-        size: u64,
-        body: Kept,
-    ) -> (Self, usize) {
-        let weight = headers.len() * size_of::<(HeaderName, HeaderValue)>();
-        let (ticket, expires_ms, matches, alone_from) = Default::default();
-        let variant = policy::variant(request, &headers);
-        (
-            Self { ticket, tenant, variant, status, headers, expires_ms, size, body, matches, alone_from },
-            weight,
-        )
-    }
-
-    /// Of an owner's whole answer to `request`, with its weight.
-    pub fn copy(
-        tenant: TenantId,
-        request: &HeaderMap,
-        answer: &http::response::Parts,
-        body: &[u8],
-    ) -> (Self, usize) {
-        let mut headers = answer.headers.clone();
-        headers.remove("content-length");
-        let text: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
-        let kept = Kept::InMemory(Bytes::copy_from_slice(body));
-        let (copy, weight) = Self::new(tenant, request, answer.status, headers, body.len() as u64, kept);
-        (copy, weight + text + body.len())
-    }
-
-    pub async fn answer(&self, request: &HeaderMap) -> Option<Response> {
-        if self.variant != policy::variant(request, &self.headers) {
+        if entry.variant != policy::variant(request, &entry.headers) {
             return None;
         }
-        let mut headers = self.headers.clone();
+        let mut headers = entry.headers.clone();
         headers.insert(STATUS, HeaderValue::from_static("HIT"));
-        let (status, range) = policy::select(request, self.status, &mut headers, self.size);
-        if status != self.status {
+        let (status, range) = policy::select(request, entry.status, &mut headers, entry.size);
+        if status != entry.status {
             headers.remove(REASON);
             if range.is_empty() {
                 return Some((status, headers).into_response());
             }
         }
-        let mut response = self.body.read(range).await.ok()?;
+        let mut response = entry.body.read(range).await.ok()?;
         *response.status_mut() = status;
         response.headers_mut().extend(headers);
         Some(response)
@@ -255,7 +173,7 @@ fn parse_head(bytes: &[u8]) -> Option<(usize, StatusCode, HeaderMap)> {
             HeaderValue::from_bytes(field.value).ok()?,
         );
     }
-    for framing in ["content-length", "transfer-encoding", "connection", LENT] {
+    for framing in ["content-length", "transfer-encoding", "connection"] {
         headers.remove(framing);
     }
     headers.insert(REASON, head.reason?.parse().ok()?);

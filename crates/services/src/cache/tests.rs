@@ -25,7 +25,7 @@ async fn found(store: &Store) -> Option<String> {
 async fn a_late_put_undoes_no_delete_and_no_later_put() {
     let store = store();
     let late = [(); 4].map(|()| store.ticket(KEY));
-    store.remove(KEY).await;
+    store.remove(KEY);
     put(&store, late[0], "late", "max-age=60").await;
     assert_eq!(found(&store).await, None);
 

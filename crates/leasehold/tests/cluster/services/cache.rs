@@ -1,8 +1,6 @@
 //! The Cache API while nodes can't reach each other.
 
-use futures::future::join_all;
 use leasehold_testbed::{App, Cut, Fleet, Script, eventually, expected_failure};
-use serde_json::json;
 
 /// Puts its path under each of many keys, or counts those that are still old.
 const CODE: &str = "export default { async fetch({ url }) {
@@ -21,7 +19,7 @@ async fn put_across_a_cut(fleet: &Fleet, before: impl AsyncFnOnce(App)) -> App {
         (app.get_when_served("/").await.json() == 16).then_some(())
     };
     eventually("the entries are kept", is_filled).await;
-    let shards = join_all(fleet.nodes.iter().map(|node| fleet.shards_of(node))).await;
+    let shards = futures::future::join_all(fleet.nodes.iter().map(|node| fleet.shards_of(node))).await;
     let owner = (0..shards.len()).max_by_key(|node| shards[*node]).unwrap();
     let other = (owner + 1) % shards.len();
 
@@ -63,46 +61,4 @@ async fn puts_that_worked_with_no_lease_leave_room_to_mend_one_that_failed() {
     let app = put_across_a_cut(&fleet, crowd).await;
     fleet.network.heal();
     eventually("they are gone", async || (app.get_when_served("/").await.json() == 0).then_some(())).await;
-}
-
-/// Puts or deletes one entry, or matches it again and again and gives the least and the last number that it saw.
-const HOT: &str = "export default { async fetch({ url }) {
-  const [, action, number] = new URL(url).pathname.split('/');
-  const key = 'http://cache/hot', headers = { 'cache-control': 'max-age=3600' };
-  if (action === 'put') await caches.default.put(key, new Response(number.padEnd(8), { headers }));
-  if (action === 'delete') await caches.default.delete(key);
-  const seen = [];
-  for (let left = action === 'match' ? Number(number) : 0; left > 0; left--) {
-    const request = new Request(key, left % 8 ? {} : { headers: { range: 'bytes=0-3' } });
-    const text = await (await caches.default.match(request))?.text();
-    seen.push(text && text.length === (left % 8 ? 8 : 4) ? Number(text) : text ?? null);
-  }
-  return Response.json(seen);
-} }";
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_hot_entry_is_read_without_its_node_and_a_change_still_holds_everywhere_once_it_returns() {
-    let fleet = Fleet::start(1, 3).await;
-    let app = fleet.deploy(Script::new("cacher", HOT)).await;
-    let read = async |node, times| app.via(node).get(&format!("/match/{times}")).await.ok().json();
-    let is_kept = async || {
-        (app.get_when_served("/put/0").await.status == 200 && read(0, 1).await[0] == 0).then_some(())
-    };
-    eventually("the entry is kept", is_kept).await;
-    for number in 1..=12 {
-        join_all((0..3).map(|node| read(node, 40))).await;
-        let (path, expected) = if number % 4 == 0 {
-            ("/delete".into(), json!(null))
-        } else {
-            (format!("/put/{number}"), json!(number))
-        };
-        app.via(number % 3).get(&path).await.ok();
-        for seen in join_all((0..3).map(|node| read(node, 9))).await {
-            assert_eq!(seen, json!(vec![&expected; 9]));
-        }
-    }
-    let copied = join_all(
-        fleet.nodes.iter().map(|node| fleet.metric(node, "leasehold_cache_matches_from_copies_total")),
-    );
-    assert!(copied.await.iter().sum::<f64>() > 0.0);
 }

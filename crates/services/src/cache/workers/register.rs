@@ -26,7 +26,7 @@ use super::{
     following::{RECALL, Recall},
     purges::{Purge, Purges, Stamp},
 };
-use crate::cache::{copies::wait_until, is_still_owner, outlasting};
+use crate::cache::{is_still_owner, outlasting};
 
 pub(super) const LOAN: Duration = Duration::from_secs(1);
 const CALL: &str = "cache.purges";
@@ -107,7 +107,10 @@ impl WorkersCache {
             Err(loans) => loans,
         };
         join_all(loans.into_iter().map(|(node, end)| self.end_loan(scope, &register, node, end))).await;
-        wait_until(env, register.alone_from).await;
+        // A timer for a time that has passed would still take up to a millisecond.
+        if env.now() < register.alone_from {
+            env.sleep_until(register.alone_from).await;
+        }
         Ok(None)
     }
 
