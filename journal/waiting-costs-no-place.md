@@ -68,3 +68,9 @@ A release build on an idle machine, from before answers were relayed in turns, t
 ## Found on the way
 
 - A pending RPC takes about 12 KB of its *caller's* heap: one handlers' process ran out with about 10,000. A crowd of requests doesn't meet that, since a process takes 2,500.
+
+## Uploads were taken for polls
+
+A model tester of crowds sent one swamped object 300 orders a second, of 100 kB each. They waited, so they were parked, and their handler's heap filled in five runs of five. That cut unrelated requests, where 6313473 had refused the excess.
+An unanswered request with a body of over 4 KiB is no longer parked. In one run of the tester's script, none of 500 other requests was cut (`uploads_keep_their_places_until_they_are_answered`).
+A handler that builds much in its heap for a small request, and then waits, can still fill it. We have not tried that.
