@@ -25,10 +25,11 @@ impl Ingress {
         mut request: Request<Body>,
     ) -> Result<Response<Body>, Refusal> {
         Place::claim(&mut request, target.tenant.id)?;
-        match self.cached(&target) {
+        let answer = match self.cached(&target) {
             Some(cached) => Box::pin(self.dispatch_cached(cached, target, rate, request)).await,
             None => self.dispatch_uncached(target, rate, request).await,
-        }
+        };
+        answer.map(leasehold_services::WorkersCache::for_client)
     }
 
     pub(crate) async fn dispatch_uncached(

@@ -9,6 +9,8 @@ const { stringify } = JSON;
 const PARTIAL_HEADERS = ["range", "if-range", "if-none-match", "if-modified-since"];
 const STATUS = "cf-cache-status";
 const OURS_ALONE = "cloudflare-cdn-cache-control";
+// What `Cache-Tag` and that become, for the cache of a caller. Ingress takes them out.
+const [CARRIED_TAGS, CARRIED_CONTROL] = ["leasehold-cache-tag", "leasehold-cache-control"];
 const DEEPEST_PROPS = 32;
 
 /**
@@ -28,9 +30,12 @@ function isPlain(value, depth = DEEPEST_PROPS) {
  * @param {Response} response
  * @param {string} status
  */
-function labelled(response, status, isHead = false) {
+function labelled(response, status, isHead = false, control = response.headers.get(OURS_ALONE)) {
   if (response.webSocket) return response;
   const answer = new Answer(isHead ? null : response.body, response);
+  const tags = answer.headers.get("cache-tag");
+  if (tags) answer.headers.append(CARRIED_TAGS, tags);
+  if (control) answer.headers.set(CARRIED_CONTROL, control);
   for (const name of ["cache-tag", OURS_ALONE]) answer.headers.delete(name);
   answer.headers.set(STATUS, status);
   return answer;
@@ -56,7 +61,8 @@ function headOf(response, cacheControl) {
   if (/^(gzip|br)$/.test(headers.get("content-encoding") ?? "")) for (const name of ["content-encoding", "content-length"]) headers.delete(name);
   // A redirect that was followed may have been for this caller alone.
   if (response.redirected || headers.has("content-encoding")) headers.set(OURS_ALONE, "no-store");
-  return { status: response.status, headers: [...headers].filter(([name]) => !name.startsWith("leasehold-")) };
+  const passed = [...headers].filter(([name]) => !name.startsWith("leasehold-") || name === CARRIED_TAGS || name === CARRIED_CONTROL);
+  return { status: response.status, headers: passed };
 }
 
 /** @param {Response | undefined} response */
@@ -105,7 +111,7 @@ async function throughCache(node, entrypoint, props, stub, request, isRefresh = 
     const response = await running;
     if (fate === "keep") upload = post(`body/${ticket}`, (isHead ? response : response.clone()).body).then(discard, () => {});
     else if (isHead) void discard(response);
-    return labelled(response, status ?? "BYPASS", isHead);
+    return labelled(response, status ?? "BYPASS", isHead, new Fields(head.headers).get(OURS_ALONE));
   } finally {
     // That ends the ticket.
     if (upload) workers.waitUntil(upload.then(() => discard(asked)));

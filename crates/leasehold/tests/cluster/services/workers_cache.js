@@ -28,6 +28,7 @@ export class Stock extends DurableObject {
 
 export class Inner extends WorkerEntrypoint {
   async fetch(request) {
+    if (request.headers.has("pass-on")) return passOn(request, this.env, this.ctx);
     const response = await respond(request, this.env);
     response.headers.set("props", JSON.stringify(this.ctx.props));
     return response;
@@ -46,10 +47,11 @@ export class Uncached extends WorkerEntrypoint {
 
 /** As a gateway, or as a function with the service binding `BACK`. */
 async function passOn(request, env, ctx) {
-  const { to, props, cf, isMap } = JSON.parse(request.headers.get("pass-on"));
+  const { to, props, cf, isMap, next } = JSON.parse(request.headers.get("pass-on"));
   const stub = env[to] ?? (props ? ctx.exports[to]({ props: isMap ? { user: new Map([[1, props]]) } : props }) : ctx.exports[to]);
   const inner = new Request(request, { cf, redirect: "manual" });
   inner.headers.delete("pass-on");
+  if (next) inner.headers.set("pass-on", JSON.stringify(next));
   return stub.fetch(inner).catch((error) => new Response(error.message, { status: 599 }));
 }
 

@@ -429,3 +429,71 @@ async fn a_gateway_chooses_keys_and_lifetimes_and_gets_stale_and_streamed_answer
         .header("pass-on", r#"{"to":"Inner"}"#);
     assert_eq!(endless.send().await.unwrap().chunk().await.unwrap().unwrap().len(), 36);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_of_an_encoded_answer_gets_the_whole() {
+    let (_fleet, app) = start(1).await;
+    for expected in ["MISS", "HIT"] {
+        let headers = [LONG, ("give-content-encoding", "gzip"), ("range", "bytes=2-5")];
+        let reply = get(&app, "/packed", &headers).await;
+        assert_eq!((reply.status.as_u16(), status(&reply)), (200, expected));
+        assert_eq!(reply.text().len(), 36);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_callees_tags_and_lifetime_hold_in_its_callers_cache_and_reach_no_client() {
+    let (_fleet, app) = start(1).await;
+    let once = json!({ "to": "Inner" });
+    for (number, how) in
+        [once.clone(), json!({ "to": "Inner", "props": { "a": 1 }, "next": once })].iter().enumerate()
+    {
+        let read = async |path: &str, headers: Headers<'_>| {
+            let reply = pass_on(&app, &format!("/{number}/{path}"), how.clone(), headers).await.ok();
+            let is_ours =
+                |name: &str| ["leasehold", "cache-tag", "cloudflare"].iter().any(|it| name.starts_with(it));
+            assert!(!reply.headers.keys().any(|name| is_ours(name.as_str())), "{:?}", reply.headers);
+            reply.text()
+        };
+        let old = read("tagged", STOCK).await;
+        assert_eq!(read("tagged", STOCK).await, old);
+        purge(&app, "/purge", json!({ "tags": ["stock"] })).await;
+        assert_ne!(read("tagged", STOCK).await, old);
+        for control in ["no-store", "max-age=60"] {
+            let headers = [LONG, ("give-cloudflare-cdn-cache-control", control), ("give-age", "61")];
+            assert_ne!(read(control, &headers).await, read(control, &headers).await);
+        }
+    }
+
+    // The second is a hit of the callee's alone.
+    let keyed = async |path| {
+        pass_on(&app, path, json!({ "to": "Inner", "cf": { "cacheKey": "one" } }), STOCK).await.text()
+    };
+    let old = keyed("/a").await;
+    assert_eq!(keyed("/b").await, old);
+    purge(&app, "/purge", json!({ "tags": ["stock"] })).await;
+    assert_ne!(keyed("/b").await, old);
+}
+
+/// Most of the URLs are settled by another node, which keeps the answer from before the private one.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_invalidated_answer_is_refreshed_though_the_region_has_an_older_one() {
+    let (_fleet, app) = start(3).await;
+    let app = app.via(0);
+    let lax = [("give-cache-control", "max-age=600, stale-while-revalidate=600")];
+    let paths = Vec::from_iter((0..12).map(|number| format!("/{number}")));
+    let until = async |headers: Headers<'_>, expected| {
+        for path in &paths {
+            eventually(expected, async || {
+                (status(&get(&app, path, headers).await) == expected).then_some(())
+            })
+            .await;
+        }
+    };
+    until(&lax, "HIT").await;
+    purge(&app, "/invalidate", json!({ "purgeEverything": true })).await;
+    until(&[("give-cache-control", "private")], "BYPASS").await;
+    until(&lax, "HIT").await;
+    purge(&app, "/invalidate", json!({ "purgeEverything": true })).await;
+    until(&lax, "HIT").await;
+}

@@ -1,12 +1,12 @@
 //! A kept answer, and the key that it is kept under.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use axum::{body::Body, extract::Request, response::Response};
 use bytes::Bytes;
 use http::{
     HeaderMap, HeaderName, HeaderValue, Method, StatusCode,
-    header::{AGE, AUTHORIZATION, CONTENT_LENGTH},
+    header::{AGE, AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH},
 };
 use leasehold_model::{FunctionId, catalog::respelt};
 use leasehold_native::cbor;
@@ -22,6 +22,9 @@ use super::{
 use crate::cache::policy::{self, Directives, OURS_ALONE};
 
 const TAGS: &str = "cache-tag";
+/// What `TAGS` and `OURS_ALONE` become once a cache has read them, for any cache further out. Ingress takes them out.
+const CARRIED_TAGS: &str = "leasehold-cache-tag";
+const CARRIED_CONTROL: &str = "leasehold-cache-control";
 /// Frameworks take these for the request's true method or URL, and the last two choose its version.
 const KEYED_HEADERS: [&str; 11] = [
     "forwarded",
@@ -91,12 +94,34 @@ fn variant(names: &[String], request: &HeaderMap) -> [u8; 32] {
     parts.0.finalize().into()
 }
 
-/// Takes out the headers that are for the cache alone.
-pub(super) fn take_instructions(response: &mut HeaderMap) -> Fields {
-    let taken = fields(response, |name| [TAGS, OURS_ALONE].contains(&name));
+/// Gives the headers that are for caches alone the names under which they reach no client.
+pub(super) fn carry_instructions(response: &mut HeaderMap) {
+    for tags in Vec::from_iter(response.get_all(TAGS).iter().cloned()) {
+        response.append(CARRIED_TAGS, tags);
+    }
     response.remove(TAGS);
-    response.remove(OURS_ALONE);
-    taken
+    rename(response, OURS_ALONE, CARRIED_CONTROL);
+}
+
+pub(super) fn drop_carried(response: &mut HeaderMap) {
+    response.remove(CARRIED_TAGS);
+    response.remove(CARRIED_CONTROL);
+}
+
+fn rename(headers: &mut HeaderMap, from: &str, to: &'static str) {
+    let values = Vec::from_iter(headers.get_all(from).iter().cloned());
+    if headers.remove(from).is_some() {
+        headers.remove(to);
+        headers.extend(values.into_iter().map(|value| (HeaderName::from_static(to), value)));
+    }
+}
+
+/// What a request gets of a 200. An encoded body stays whole, since ingress may have to decode it for this client.
+pub(super) fn select(request: &HeaderMap, response: &mut HeaderMap, size: u64) -> (StatusCode, Range<u64>) {
+    if response.contains_key(CONTENT_ENCODING) && !policy::is_not_modified(request, response) {
+        return (StatusCode::OK, 0..size);
+    }
+    policy::select(request, StatusCode::OK, response, size)
 }
 
 type Fields = Vec<(String, Bytes)>;
@@ -128,7 +153,7 @@ pub(super) struct Facts {
 }
 
 impl Facts {
-    /// `None` if the answer must not be kept. Either way its instructions are taken out.
+    /// `None` if the answer must not be kept. Either way its instructions are [carried](carry_instructions).
     pub fn of(
         id: u64,
         path: &str,
@@ -137,9 +162,18 @@ impl Facts {
         now_ms: u64,
     ) -> Option<Self> {
         let (status, headers) = (response.status(), response.headers_mut());
-        let terms = Terms::of(path, request, status, headers, now_ms);
-        let labels = Labels::new(respelt(path).into(), headers.get_all(TAGS));
-        let instructions = take_instructions(headers);
+        let mut terms = Terms::of(path, request, status, headers, now_ms);
+        // A callee's header can only shorten these, since the caller may have made the answer private.
+        if headers.contains_key(CARRIED_CONTROL) && !headers.contains_key(OURS_ALONE) {
+            let mut callees = headers.clone();
+            rename(&mut callees, CARRIED_CONTROL, OURS_ALONE);
+            terms =
+                terms.and_then(|own| Some(own.within(Terms::of(path, request, status, &callees, now_ms)?)));
+        }
+        let instructions =
+            fields(headers, |name| [TAGS, OURS_ALONE, CARRIED_TAGS, CARRIED_CONTROL].contains(&name));
+        carry_instructions(headers);
+        let labels = Labels::new(respelt(path).into(), headers.get_all(CARRIED_TAGS));
         let varies_by = Directives::names_in(headers, "vary")?;
         Some(Self {
             id,
@@ -254,7 +288,7 @@ impl Entry {
         headers.insert(AGE, (self.age(now).max(0) / 1_000_000).into());
         if status == StatusCode::OK {
             let part;
-            (status, part) = policy::select(request, status, &mut headers, body.len() as u64);
+            (status, part) = select(request, &mut headers, body.len() as u64);
             body = body.slice(part.start as usize..part.end as usize);
         }
         if method == Method::HEAD && !matches!(status, StatusCode::NOT_MODIFIED | StatusCode::NO_CONTENT) {
@@ -279,6 +313,7 @@ impl Entry {
     /// Makes the whole answer out of the function's "not modified".
     pub fn complete(&self, response: &mut Response) {
         let mut headers = self.headers.clone();
+        drop_carried(&mut headers);
         headers.extend(header_map(&self.facts.instructions));
         headers.remove("date");
         let mut new = std::mem::take(response.headers_mut());

@@ -16,7 +16,7 @@ use leasehold_model::{Share, TenantId};
 
 use super::{
     Kept, Micros, Scope, Status, WorkersCache,
-    entry::{Entry, Facts, Slot},
+    entry::{self, Entry, Facts, Slot},
     flights::{self, Lead, Outcome},
     following::Following,
     purges::Stamp,
@@ -99,7 +99,13 @@ impl WorkersCache {
         function: impl FnOnce(Request) -> F,
     ) {
         let refresh = async {
-            if self.ask_region(&mut fill, known).await.is_none() {
+            let mut offered = self.ask_region(&mut fill, known).await;
+            // The region's may be older than this node's, and is then not kept. It would be offered each time.
+            let kept = self.store.get(fill.scope.tenant, &fill.slot);
+            if offered.is_some_and(|id| !matches!(kept, Some(Kept::Entry(kept)) if kept.id() == id)) {
+                offered = self.ask_region(&mut fill, offered).await;
+            }
+            if offered.is_none() {
                 let (mut head, body) = request.into_parts();
                 head.method = Method::GET;
                 PARTIAL_HEADERS.iter().for_each(|name| _ = head.headers.remove(*name));
@@ -236,7 +242,7 @@ impl WorkersCache {
 fn narrow(mut response: Response, method: &Method, request: &HeaderMap, size: Option<u64>) -> Response {
     if response.status() == StatusCode::OK {
         let (status, part) = match size {
-            Some(size) => policy::select(request, StatusCode::OK, response.headers_mut(), size),
+            Some(size) => entry::select(request, response.headers_mut(), size),
             None if policy::is_not_modified(request, response.headers()) => (StatusCode::NOT_MODIFIED, 0..0),
             None => (StatusCode::OK, 0..0),
         };

@@ -160,8 +160,14 @@ impl WorkersCache {
 
     /// For the answer to a request that the cache [may not answer](Self::may_answer).
     pub fn bypassed(&self, mut response: Response) -> Response {
-        entry::take_instructions(response.headers_mut());
+        entry::carry_instructions(response.headers_mut());
         self.label(response, Status::Bypass)
+    }
+
+    /// For every answer that goes to a client: a function with no cache may have called one that has.
+    pub fn for_client(mut response: Response) -> Response {
+        entry::drop_carried(response.headers_mut());
+        response
     }
 
     /// `function` is called once at most. If that is after the answer, it is on a task of its own.

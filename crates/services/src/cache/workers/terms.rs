@@ -29,6 +29,16 @@ impl Terms {
         self.fresh > 0 || self.while_updating > 0
     }
 
+    /// What both allow.
+    pub fn within(self, other: Self) -> Self {
+        Self {
+            fresh: self.fresh.min(other.fresh),
+            while_updating: self.while_updating.min(other.while_updating),
+            on_error: self.on_error.min(other.on_error),
+            ..self
+        }
+    }
+
     /// `None` if the answer must not be kept. A cookie never is, so the caller takes that out of its copy.
     pub fn of(
         path: &str,
