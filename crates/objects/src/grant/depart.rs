@@ -165,10 +165,11 @@ impl Stay<'_> {
                 Step::Serve(until) => sleep_until(until.min(Instant::now() + CHECK_EVERY).into()).await,
                 Step::BeginRound => self.grant.state.lock().open_calls.begin_round(),
                 Step::Try(trial) => {
-                    return Manner::Trial(Trial {
-                        spares_background: self.spares_background_work(),
-                        ..trial
-                    });
+                    let spares_background = self.spares_background_work();
+                    // Background work may call it off in the end, and the hold has then been for nothing.
+                    let most = if spares_background { WORK_LIMIT / 2 } else { WORK_LIMIT };
+                    let longest = trial.longest.min(most);
+                    return Manner::Trial(Trial { spares_background, longest, ..trial });
                 }
                 Step::Force => return Manner::Forced,
                 Step::Pause if self.is_in_use() => return at_once(departure),
