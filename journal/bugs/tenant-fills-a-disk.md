@@ -31,6 +31,14 @@ Now these are too. And 16 MiB was a needless bound on a disk with gigabytes free
 
 **Tests.** `a_tenants_sort_leaves_a_share_of_a_local_disk` and `a_tenants_open_transaction_leaves_a_share_of_a_local_disk`.
 
+## A count that overlaps a sort's end
+
+The test of sorts failed once in CI, and then in 1 run of 60: a sort of 100 MB was refused just after another had ended. The node measures the disk, and then stores the process's room. The library gives a file's room back before it closes it,
+and closing 100 MB takes a while. A count in that time saw a disk that was still full, and overwrote what had been given back. A count during a sort erred the other way.
+
+Closing first would only turn the first error into the second. So the library counts the bytes of each resize as it begins, and again when the disk shows it. The node keeps the library's figure as far as the resizes during its count explain the difference.
+`a_sort_that_ends_while_the_disk_is_counted_gives_its_room_back` orders the race with pause points, and fails without the fix.
+
 ## What is left
 
 Restores, facets' clones, and the databases of KV, R2 and queues are not refused. Each of a tenant's processes gets the whole allowance, so several can overshoot it between two looks.

@@ -18,8 +18,26 @@ fn header() -> &'static Header {
     HEADER.get().expect("a database is opened first")
 }
 
+/// A change of length that `room` may show before the disk does.
+struct Resize(u64);
+
+impl Resize {
+    fn begin(bytes: u64) -> Self {
+        header().resizes_begun.fetch_add(bytes, SeqCst);
+        Self(bytes)
+    }
+}
+
+impl Drop for Resize {
+    fn drop(&mut self) {
+        header().resizes_ended.fetch_add(self.0, SeqCst);
+    }
+}
+
 pub struct Temporary {
     file: File,
+    /// It is dropped after `file`, whose closing frees the disk.
+    removal: Option<Resize>,
     sums: Sums,
     counted_bytes: u64,
     /// The part of those for which the share had room.
@@ -28,7 +46,7 @@ pub struct Temporary {
 
 impl Temporary {
     pub fn new(file: File) -> Self {
-        Self { file, sums: Sums::default(), counted_bytes: 0, taken_bytes: 0 }
+        Self { file, removal: None, sums: Sums::default(), counted_bytes: 0, taken_bytes: 0 }
     }
 
     pub fn length(&self) -> u64 {
@@ -40,11 +58,14 @@ impl Temporary {
     }
 
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> Result<()> {
-        self.take_room_up_to(offset + bytes.len() as u64)?;
+        let end = offset + bytes.len() as u64;
+        let _resize = Resize::begin(end.saturating_sub(self.counted_bytes));
+        self.take_room_up_to(end)?;
         self.sums.write(&self.file, bytes, offset)
     }
 
     pub fn set_length(&mut self, length: u64) -> Result<()> {
+        let _resize = Resize::begin(length.abs_diff(self.counted_bytes));
         self.take_room_up_to(length)?;
         self.sums.set_length(&self.file, length)?;
         self.return_room_from(length);
@@ -75,6 +96,7 @@ impl Temporary {
 
 impl Drop for Temporary {
     fn drop(&mut self) {
+        self.removal = Some(Resize::begin(self.counted_bytes));
         self.return_room_from(0);
     }
 }

@@ -163,12 +163,29 @@ impl Ring {
         move || (mapping.header().polls.load(Acquire), mapping.header().messages.load(Acquire))
     }
 
+    /// The bytes by which the disk has ever seen temporary files grow or shrink.
+    pub fn resized_bytes(&self) -> u64 {
+        self.mapping.header().resizes_ended.load(SeqCst)
+    }
+
     /// Sets how much the process may add to files from now on, and what its temporary files may take regardless.
     /// With `None`, not even small databases may grow.
-    pub fn limit_growth(&self, bytes: Option<u64>, leeway: u64) {
-        self.mapping.header().leeway.store(leeway, SeqCst);
-        self.mapping.header().room.store(bytes.unwrap_or(0), SeqCst);
-        self.mapping.header().is_over_quota.store(bytes.is_none().into(), SeqCst);
+    ///
+    /// `resized` is from before the disk was measured. That measure may have missed any later resize, which the library has not,
+    /// so its own figure stands as far as those can explain the difference.
+    pub fn limit_growth(&self, bytes: Option<u64>, leeway: u64, resized: u64) {
+        let header = self.mapping.header();
+        header.leeway.store(leeway, SeqCst);
+        let limit = |room: u64| {
+            let doubt = header.resizes_begun.load(SeqCst).saturating_sub(resized);
+            bytes.map_or(0, |bytes| room.clamp(bytes.saturating_sub(doubt), bytes.saturating_add(doubt)))
+        };
+        // The tenant's process can write here, and must not be able to keep the node trying.
+        let room = header.room.load(SeqCst);
+        if let Err(room) = header.room.compare_exchange(room, limit(room), SeqCst, SeqCst) {
+            header.room.store(limit(room), SeqCst);
+        }
+        header.is_over_quota.store(bytes.is_none().into(), SeqCst);
     }
 
     pub fn temporary_bytes(&self) -> u64 {

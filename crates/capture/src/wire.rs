@@ -84,6 +84,10 @@ pub struct Header {
     pub temporary_bytes: AtomicU64,
     /// How long those may be with no `room`, so that a tenant at its share can still sort, overwrite and delete.
     pub leeway: AtomicU64,
+    /// The bytes by which temporary files have ever begun to grow or shrink. The library counts them before it changes `room`.
+    pub resizes_begun: AtomicU64,
+    /// The part of those that the disk shows.
+    pub resizes_ended: AtomicU64,
     /// Bytes that the node has ever put in `notices`.
     pub posted: AtomicU32,
     /// How many of those the library has given to the glue.

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use leasehold_model::{TenantId, catalog::Catalog, room_in_share};
+use leasehold_model::{TenantId, catalog::Catalog, pause_point, room_in_share};
 use leasehold_storage::OpenObject;
 use rustix::fs::statvfs;
 use tokio::{sync::Mutex, task::spawn_blocking, time::sleep};
@@ -70,6 +70,7 @@ pub async fn keep(node: &ObjectsNode) {
             node.hosts.all().iter().for_each(|host| count.limit(host, &node.member.catalog()));
             count.free
         };
+        pause_point("disk-limited").await;
         let has_verdict = |now: &Arc<Catalog>| {
             now.tenants_changed_since(&seen).any(|it| now.is_over_quota(it) != seen.is_over_quota(it))
         };
@@ -100,6 +101,7 @@ pub async fn admit(node: &ObjectsNode, host: &Host, object: &OpenObject) {
 impl Count {
     async fn take(node: &ObjectsNode) -> Self {
         let (began, may_be_arriving) = (Instant::now(), &node.disk_shares.may_be_arriving);
+        node.hosts.all().iter().for_each(|host| host.intake().begin_count());
         let dir = node.hosts.dir.clone();
         let disk = spawn_blocking(move || statvfs(&dir)).await.ok().and_then(Result::ok);
         // A file system with no fixed size reports no blocks.
@@ -117,6 +119,7 @@ impl Count {
                 Usages::AtMost(disk.f_blocks.saturating_sub(disk.f_bfree).saturating_mul(disk.f_frsize))
             }
         };
+        pause_point("disk-counted").await;
         Self { began, free, usages }
     }
 

@@ -56,6 +56,8 @@ pub struct Intake {
     is_breached: bool,
     /// `None` until its growth has been limited.
     refusals_at_limit: Option<u32>,
+    /// [`Ring::resized_bytes`], before the disk was last measured.
+    resized_at_count: u64,
     residents: Residents,
 }
 
@@ -132,7 +134,7 @@ impl Intake {
             bare_removals: watch::Sender::new(0),
             undone_at_ms: None,
         };
-        Self { ring: Some(ring), is_breached: false, refusals_at_limit: None, residents }
+        Self { ring: Some(ring), is_breached: false, refusals_at_limit: None, resized_at_count: 0, residents }
     }
 
     /// Takes in all that the process has published.
@@ -180,9 +182,14 @@ impl Intake {
         self.ring.as_ref().filter(|_| self.instances() > 0).map(Ring::noticeboard)
     }
 
+    /// Comes before each measure of the disk.
+    pub fn begin_count(&mut self) {
+        self.resized_at_count = self.ring.as_ref().map_or(0, Ring::resized_bytes);
+    }
+
     /// See [`Ring::limit_growth`]. Says whether the last limit refused any commit.
     pub fn limit_growth(&mut self, bytes: Option<u64>, leeway: u64) -> bool {
-        self.ring.as_ref().inspect(|ring| ring.limit_growth(bytes, leeway));
+        self.ring.as_ref().inspect(|ring| ring.limit_growth(bytes, leeway, self.resized_at_count));
         let refusals = self.refusals();
         self.refusals_at_limit.replace(refusals).unwrap_or(0) != refusals
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use leasehold_check::apps;
 use leasehold_testbed::{
-    App, Fleet, Launch, Scratch, Script, Treatment, Trial, Verdict, client, eventually, files_under,
+    App, Fleet, Launch, Pauses, Scratch, Script, Treatment, Trial, Verdict, client, eventually, files_under,
     is_within,
 };
 
@@ -165,6 +165,28 @@ async fn a_tenants_sort_leaves_a_share_of_a_local_disk() {
     app.get("/sort/100").await.ok();
     let megabytes = fill(&app).await;
     assert!((30..65).contains(&megabytes), "it added {megabytes} MB beside its sort");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sort_that_ends_while_the_disk_is_counted_gives_its_room_back() {
+    let (disk, pauses) = (Scratch::default(), Pauses::default());
+    let fleet = Fleet::start_with(1, vec![pauses.of(on_small_disk(&disk, "size=200m"))]).await;
+    fleet.operator().tenant(&client(), "other", None).await.unwrap();
+    let (_fleet, app) = with_heap(fleet).await;
+    app.get("/sort/100").await.ok();
+    // This count may have begun during the sort, and the next has not.
+    let limited = pauses.hold("disk-limited");
+    limited.reached().await;
+    let counted = pauses.hold("disk-counted");
+    drop(limited);
+    counted.reached().await;
+    app.get("/rest").await.ok();
+    let limited = pauses.hold("disk-limited");
+    drop(counted);
+    limited.reached().await;
+    app.get("/sort/100").await.ok();
+    app.get("/rest").await.ok();
+    assert!(app.get("/sort/165").await.status.is_server_error(), "it took over three quarters");
 }
 
 #[tokio::test(flavor = "multi_thread")]
