@@ -121,11 +121,12 @@ It checked 104,000 reads against 3,349 purges and deletes, through 22 faults, an
 - With one `cf.cacheKey` for several paths, a purge by prefix matches only the path that filled the entry.
 - From inside, a body that takes over 5 s was never kept.
 
-The first three are mended, and the last two are [known issues](../docs/known-issues.md).
+The first four are mended, and the last is a [known issue](../docs/known-issues.md).
 
 - **Tags.** A cache renames the two headers to `leasehold-cache-tag` and `leasehold-cache-control`, which a cache further out reads, and ingress takes out of every answer.
   Under their own names they would pass a gateway with no cache, unless ingress took them from all functions, some of which send them to a CDN in front.
   The callee's header can only shorten the caller's terms: otherwise its `max-age` would outrank a caller's `private`.
+- **Shared keys.** No node knows all the paths that have been served an entry, so every prefix covers one whose key is not its path. Such an entry is kept apart from that of the path which the key spells.
 - **Ranges.** An encoded answer is sent whole, as HTTP allows.
 - **Refreshes.** If the region's offer is not kept, the refresh asks again with that offer's id, and so gets the claim.
 

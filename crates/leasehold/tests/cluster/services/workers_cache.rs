@@ -475,6 +475,21 @@ async fn a_callees_tags_and_lifetime_hold_in_its_callers_cache_and_reach_no_clie
     assert_ne!(keyed("/b").await, old);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_by_prefix_covers_every_path_that_shares_a_key() {
+    let (_fleet, app) = start(1).await;
+    let keyed = async |path, key| {
+        pass_on(&app, path, json!({ "to": "Inner", "cf": { "cacheKey": key } }), &[LONG]).await.text()
+    };
+    let (shared, own) = (keyed("/a", "one").await, keyed("/c?x", "/c").await);
+    assert_eq!(keyed("/b", "one").await, shared);
+    let alias = keyed("/b", "/c").await;
+    purge(&app, "/purge", json!({ "pathPrefixes": ["/b"] })).await;
+    assert_ne!(keyed("/b", "one").await, shared);
+    assert_ne!(keyed("/b", "/c").await, alias);
+    assert_eq!(keyed("/c?y", "/c").await, own);
+}
+
 /// Most of the URLs are settled by another node, which keeps the answer from before the private one.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_invalidated_answer_is_refreshed_though_the_region_has_an_older_one() {

@@ -47,6 +47,8 @@ const UNKEPT_HEADERS: [&str; 6] =
 pub(super) struct Slot {
     pub function: FunctionId,
     digest: [u8; 32],
+    /// Its key is not its request's path, so any path may share it.
+    is_for_any_path: bool,
 }
 
 /// No two lists of parts give it the same input.
@@ -75,11 +77,13 @@ impl Slot {
         parts.add(scope.version.map_or([0; 16], |version| version.0));
         parts.add(url.scheme_str().unwrap_or_default());
         parts.add(url.authority().map_or("", |host| host.as_str()));
-        parts.add(custom.or(url.path_and_query().map(|path| path.as_str())).unwrap_or_default());
+        let usual = url.path_and_query().map_or("", |path| path.as_str());
+        parts.add(custom.unwrap_or(usual));
+        let is_for_any_path = custom.is_some_and(|key| key.split('?').next() != Some(url.path()));
         // Whoever has signed in gets only what was said to be for all who have.
         parts.add([u8::from(headers.contains_key(AUTHORIZATION))]);
         KEYED_HEADERS.iter().for_each(|name| parts.add_header(headers, name));
-        Self { function: scope.function, digest: parts.0.finalize().into() }
+        Self { function: scope.function, digest: parts.0.finalize().into(), is_for_any_path }
     }
 
     pub fn of_variant(self, other: &Entry, request: &HeaderMap) -> Self {
@@ -156,6 +160,7 @@ impl Facts {
     /// `None` if the answer must not be kept. Either way its instructions are [carried](carry_instructions).
     pub fn of(
         id: u64,
+        slot: &Slot,
         path: &str,
         request: &HeaderMap,
         response: &mut Response,
@@ -173,7 +178,8 @@ impl Facts {
         let instructions =
             fields(headers, |name| [TAGS, OURS_ALONE, CARRIED_TAGS, CARRIED_CONTROL].contains(&name));
         carry_instructions(headers);
-        let labels = Labels::new(respelt(path).into(), headers.get_all(CARRIED_TAGS));
+        let labels =
+            Labels::new((!slot.is_for_any_path).then(|| respelt(path).into()), headers.get_all(CARRIED_TAGS));
         let varies_by = Directives::names_in(headers, "vary")?;
         Some(Self {
             id,

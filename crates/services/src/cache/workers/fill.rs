@@ -165,7 +165,7 @@ impl WorkersCache {
         }
         let env = &self.node.env;
         let size = wire::content_length(response.headers()).or(response.body().size_hint().exact());
-        match Facts::of(env.random(), url.path(), &client, &mut response, env.wall_ms()) {
+        match Facts::of(env.random(), &fill.slot, url.path(), &client, &mut response, env.wall_ms()) {
             Some(_) if !is_whole && method == Method::HEAD => {}
             Some(facts) if size.is_none_or(|size| size <= LARGEST_BODY as u64) => {
                 let (to_client, pieces) = mpsc::unbounded();

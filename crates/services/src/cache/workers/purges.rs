@@ -22,13 +22,14 @@ pub(super) fn tag(text: &[u8]) -> Option<u64> {
 /// What a purge knows an entry by.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Labels {
-    path: String,
+    /// Without one, every prefix covers it.
+    path: Option<String>,
     /// Sorted.
     tags: Vec<u64>,
 }
 
 impl Labels {
-    pub fn new<'a>(path: String, lines: impl IntoIterator<Item = &'a HeaderValue>) -> Self {
+    pub fn new<'a>(path: Option<String>, lines: impl IntoIterator<Item = &'a HeaderValue>) -> Self {
         let items = lines.into_iter().flat_map(|line| line.as_bytes().split(|byte| *byte == b','));
         let mut tags = Vec::from_iter(items.filter_map(|item| tag(item.trim_ascii())).take(MOST_TAGS));
         tags.sort_unstable();
@@ -36,7 +37,7 @@ impl Labels {
     }
 
     pub fn weight(&self) -> usize {
-        self.path.len() + size_of_val(&self.tags[..])
+        self.path.as_ref().map_or(0, String::len) + size_of_val(&self.tags[..])
     }
 }
 
@@ -52,7 +53,10 @@ pub(super) struct Purge {
 impl Purge {
     fn covers(&self, labels: &Labels) -> bool {
         self.tags.iter().any(|tag| labels.tags.binary_search(tag).is_ok())
-            || self.prefixes.iter().any(|prefix| labels.path.starts_with(prefix))
+            || self
+                .prefixes
+                .iter()
+                .any(|prefix| labels.path.as_ref().is_none_or(|path| path.starts_with(prefix)))
     }
 
     fn weight(&self) -> usize {
@@ -165,7 +169,7 @@ mod tests {
             for (step, number) in steps {
                 match step {
                     0..3 => {
-                        let labels = Labels { path: "/".into(), tags: vec![number] };
+                        let labels = Labels { path: Some("/".into()), tags: vec![number] };
                         follower = follower.with_news(register.news_for(follower.end()));
                         entries.push((labels, Checked::new(follower.end()), false, true));
                     }
