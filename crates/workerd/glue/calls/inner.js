@@ -61,7 +61,7 @@ function headOf(response, cacheControl) {
   if (/^(gzip|br)$/.test(headers.get("content-encoding") ?? "")) for (const name of ["content-encoding", "content-length"]) headers.delete(name);
   // A redirect that was followed may have been for this caller alone.
   if (response.redirected || headers.has("content-encoding")) headers.set(OURS_ALONE, "no-store");
-  const passed = [...headers].filter(([name]) => !name.startsWith("leasehold-") || name === CARRIED_TAGS || name === CARRIED_CONTROL);
+  const passed = [...headers].filter(([name]) => !name.startsWith("leasehold-") || name.startsWith("leasehold-cache-"));
   return { status: response.status, headers: passed };
 }
 

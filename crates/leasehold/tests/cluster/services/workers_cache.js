@@ -10,6 +10,10 @@ export class Stock extends DurableObject {
     return answer;
   }
 
+  fetch(request) {
+    return this.ctx.exports.Inner.fetch(request);
+  }
+
   isHolding() {
     return Boolean(this.resume);
   }
@@ -59,6 +63,7 @@ export default {
   async fetch(request, env, ctx) {
     if (request.headers.has("pass-on")) return passOn(request, env, ctx);
     const { pathname } = new URL(request.url);
+    if (pathname.startsWith("/through/")) return env.STOCK.getByName(pathname).fetch(request);
     if (request.method === "POST" && pathname === "/add") {
       const count = await env.STOCK.getByName("one").add();
       return Response.json({ count, ...(await ctx.cache.purge({ tags: ["stock"] })) });

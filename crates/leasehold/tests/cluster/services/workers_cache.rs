@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::join_all;
 use leasehold_testbed::{
-    App, Cut, Fleet, Reply, Script, client, eventually, fails, reqwest::Method, succeeds,
+    App, Cut, Fleet, Launch, Pauses, Reply, Script, client, eventually, fails, reqwest::Method, succeeds,
 };
 use serde_json::{Value, json};
 
@@ -488,6 +488,67 @@ async fn a_purge_by_prefix_covers_every_path_that_shares_a_key() {
     assert_ne!(keyed("/b", "one").await, shared);
     assert_ne!(keyed("/b", "/c").await, alias);
     assert_eq!(keyed("/c?y", "/c").await, own);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_gets_the_whole_of_a_revalidated_answer_that_cannot_be_kept() {
+    let (_fleet, app, _) = start_gateway(1).await;
+    let (how, tagged) =
+        (json!({ "to": "Inner" }), [("give-cache-control", "no-cache"), ("give-etag", "\"1\"")]);
+    let with_cookie = [tagged[0], tagged[1], ("cookie", "a=1")];
+    let is_revalidated = async || {
+        let first = pass_on(&app, "/", how.clone(), &tagged).await.ok().text();
+        let second = pass_on(&app, "/", how.clone(), &with_cookie).await;
+        assert_eq!(second.status, 200);
+        (second.text() == first).then_some(())
+    };
+    eventually("the first visitor's answer is revalidated for the second", is_revalidated).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_callers_copy_of_an_invalidated_answer_is_stale_too() {
+    let (_fleet, app) = start(1).await;
+    let read = async |headers: Headers<'_>| pass_on(&app, "/", json!({ "to": "Inner" }), headers).await;
+    let stands_in = async || {
+        let old = read(STOCK).await.ok().text();
+        purge(&app, "/invalidate", json!({ "tags": ["stock"] })).await;
+        Some(read(&[("give-status", "503")]).await).filter(|reply| reply.text() == old)
+    };
+    let stale = eventually("a stale answer stands in for an error", stands_in).await;
+    assert!(!stale.headers.keys().any(|name| name.as_str().starts_with("leasehold")));
+    assert_ne!(read(STOCK).await.ok().text(), stale.text());
+}
+
+/// Each node in turn keeps its loan to the end, while the others are told at once. The objects call from their own nodes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_made_during_a_purge_from_another_nodes_entry_is_purged() {
+    let pauses = [(); 3].map(|()| Pauses::default());
+    let fleet = Fleet::start_with(1, pauses.iter().map(|it| it.of(Launch::default())).collect()).await;
+    let app = fleet.deploy(script(json!({ "enabled": true }))).await;
+    until_kept(&app, 3).await;
+    let paths = Vec::from_iter((0..12).map(|number| format!("/through/{number}")));
+    let read = async |node| {
+        let app = app.via(node);
+        join_all(paths.iter().map(async |path| get(&app, path, STOCK).await.ok().text())).await
+    };
+    for (deaf, pauses) in pauses.iter().enumerate() {
+        let entry = (deaf + 1) % 3;
+        read(entry).await;
+        purge(&app, "/purge", json!({ "tags": ["stock"] })).await;
+        let old = read(entry).await;
+        let _hold = pauses.hold("cache-recalled");
+        let keep_reading = async {
+            loop {
+                read(entry).await;
+            }
+        };
+        tokio::select! {
+            () = purge(&app, "/purge", json!({ "tags": ["stock"] })) => {}
+            _ = keep_reading => {}
+        }
+        let new = read(entry).await;
+        assert!(new.iter().all(|answer| !old.contains(answer)), "a purged answer was served");
+    }
 }
 
 /// Most of the URLs are settled by another node, which keeps the answer from before the private one.

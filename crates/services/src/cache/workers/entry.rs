@@ -25,6 +25,8 @@ const TAGS: &str = "cache-tag";
 /// What `TAGS` and `OURS_ALONE` become once a cache has read them, for any cache further out. Ingress takes them out.
 const CARRIED_TAGS: &str = "leasehold-cache-tag";
 const CARRIED_CONTROL: &str = "leasehold-cache-control";
+/// Marks the answer of an invalidated entry, so that a copy further out is no fresher.
+const CARRIED_INVALIDATED: &str = "leasehold-cache-invalidated";
 /// Frameworks take these for the request's true method or URL, and the last two choose its version.
 const KEYED_HEADERS: [&str; 11] = [
     "forwarded",
@@ -110,6 +112,7 @@ pub(super) fn carry_instructions(response: &mut HeaderMap) {
 pub(super) fn drop_carried(response: &mut HeaderMap) {
     response.remove(CARRIED_TAGS);
     response.remove(CARRIED_CONTROL);
+    response.remove(CARRIED_INVALIDATED);
 }
 
 fn rename(headers: &mut HeaderMap, from: &str, to: &'static str) {
@@ -226,8 +229,9 @@ struct Sent {
 impl Entry {
     /// `stamp` must have been known before the function was called.
     pub fn new(facts: Facts, body: Bytes, asked: Micros, stamp: Stamp) -> Self {
-        let headers = header_map(&facts.headers).collect();
-        Self { facts, headers, body, asked, checked: Mutex::new(Checked::new(stamp)) }
+        let (headers, mut checked) = (HeaderMap::from_iter(header_map(&facts.headers)), Checked::new(stamp));
+        checked.is_invalidated = headers.contains_key(CARRIED_INVALIDATED);
+        Self { facts, headers, body, asked, checked: Mutex::new(checked) }
     }
 
     pub fn id(&self) -> u64 {
@@ -292,6 +296,9 @@ impl Entry {
         headers.reserve(self.headers.len() + 4);
         headers.extend(self.headers.iter().map(|(name, value)| (name.clone(), value.clone())));
         headers.insert(AGE, (self.age(now).max(0) / 1_000_000).into());
+        if self.checked.lock().is_invalidated {
+            headers.insert(CARRIED_INVALIDATED, HeaderValue::from_static("yes"));
+        }
         if status == StatusCode::OK {
             let part;
             (status, part) = select(request, &mut headers, body.len() as u64);

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::Router;
-use leasehold_model::{FunctionId, TenantId};
+use leasehold_model::{FunctionId, TenantId, pause_point};
 use leasehold_native::NativeNode;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -141,8 +141,11 @@ impl WorkersCache {
     pub(super) fn recall_calls(&self) -> Router {
         let cache = self.clone();
         NativeNode::receiver(RECALL, move |recall| {
-            cache.recall(recall);
-            std::future::ready(())
+            let cache = cache.clone();
+            async move {
+                pause_point("cache-recalled").await;
+                cache.recall(recall);
+            }
         })
     }
 }

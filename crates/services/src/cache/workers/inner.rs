@@ -177,7 +177,8 @@ impl WorkersCache {
         _ = head.send((status, header_map(headers)?, Body::from_stream(pieces)).into_response());
         let answer = serving.await.map_err(Error::bad)?;
         let label = wire::header(answer.headers(), STATUS).unwrap_or_default().to_owned();
-        if matches!(label.as_str(), "STALE" | "REVALIDATED") {
+        // The condition may have been the node's, whether or not the whole answer can then be kept.
+        if label == "STALE" || status == StatusCode::NOT_MODIFIED {
             return Ok(for_glue(answer));
         }
         drop(answer);

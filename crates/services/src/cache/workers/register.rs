@@ -8,6 +8,9 @@
 //! old owner      answers, with its lease     lost
 //! heir                                        new register ├── a loan's time ──┤ its first purge returns
 //! ```
+//!
+//! No node hears of a purge before it has returned in that way. Otherwise one that had heard could fill an entry from an entrypoint
+//! on one that had not, and that entry would seem to be from after the purge.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -20,6 +23,7 @@ use leasehold_storage::Storage;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio_util::sync::CancellationToken;
 
 use super::{
     Scope, WorkersCache,
@@ -42,6 +46,8 @@ struct State {
     purges: Purges,
     /// When each node's is over by any clock.
     loans: HashMap<Address, Tick>,
+    /// One for each purge, which is cancelled once no loan from before it is left.
+    spreading: Vec<CancellationToken>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,43 +81,67 @@ impl WorkersCache {
         let mut found = None;
         self.registers.update(scope.tenant, scope.function, |old| {
             let register = old.filter(|old| old.epoch == epoch).cloned().unwrap_or_else(|| {
-                let state = Mutex::new(State { purges: Purges::new(env.random()), loans: HashMap::new() });
+                let state = Mutex::new(State {
+                    purges: Purges::new(env.random()),
+                    loans: HashMap::new(),
+                    spreading: Vec::new(),
+                });
                 Arc::new(Register { epoch, alone_from: env.now() + outlasting(LOAN), state })
             });
             // Under the lock that evicts, so that a register which has been replaced gives no loan and takes no purge.
             let (mut state, now) = (register.state.lock(), env.now());
             state.loans.retain(|_, end| *end > now);
-            let news = match errand {
+            state.spreading.retain(|spread| !spread.is_cancelled());
+            let (news, awaited) = match errand {
                 Errand::Hear { node, after } => {
                     state.loans.insert(node, now + outlasting(LOAN));
-                    Ok(state.purges.news_for(after))
+                    (Some(state.purges.news_for(after)), state.spreading.clone())
                 }
                 Errand::Purge(purge) => {
                     state.purges.add([purge.into()]);
-                    Err(state.loans.clone())
+                    let spread = CancellationToken::new();
+                    state.spreading.push(spread.clone());
+                    // On a task of its own, since others wait for it though its caller leaves.
+                    env.spawn(self.clone().spread(
+                        scope,
+                        register.clone(),
+                        state.loans.clone(),
+                        spread.clone(),
+                    ));
+                    (None, vec![spread])
                 }
             };
             let weight = state.purges.weight() + state.loans.len() * 128;
             drop(state);
-            found = Some((register.clone(), news));
+            found = Some((news, awaited));
             Some((register, weight))
         });
-        let (register, news) = found.expect("the update ran");
+        let (news, awaited) = found.expect("the update ran");
         if !is_still_owner(&self.node, &storage, place.shard).await
             || self.node.member.epoch(place.shard) != epoch
         {
             return Err(Unserved::NotHere);
         }
-        let loans = match news {
-            Ok(news) => return Ok(Some(news)),
-            Err(loans) => loans,
-        };
+        for spread in awaited {
+            spread.cancelled().await;
+        }
+        Ok(news)
+    }
+
+    async fn spread(
+        self,
+        scope: Scope,
+        register: Arc<Register>,
+        loans: HashMap<Address, Tick>,
+        spread: CancellationToken,
+    ) {
+        let env = &self.node.env;
         join_all(loans.into_iter().map(|(node, end)| self.end_loan(scope, &register, node, end))).await;
         // A timer for a time that has passed would still take up to a millisecond.
         if env.now() < register.alone_from {
             env.sleep_until(register.alone_from).await;
         }
-        Ok(None)
+        spread.cancel();
     }
 
     async fn end_loan(&self, scope: Scope, register: &Register, node: Address, end: Tick) {
