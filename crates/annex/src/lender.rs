@@ -97,14 +97,21 @@ pub async fn flush() {
     drop(ENDING.write().await);
 }
 
+/// Waits until each annex has got about as far as what has been written to its connections so far.
+pub async fn catch_up() {
+    /// No descriptor has it.
+    const NOBODY: u64 = 0;
+    let annexes = ANNEXES.lock().await.clone();
+    for answer in Vec::from_iter(annexes.iter().map(|annex| annex.ask(Method::DELETE, NOBODY))) {
+        _ = answer.await;
+    }
+}
+
 impl Loan {
     /// The place is kept until the annex has closed the descriptor. So is the stream, since dropping
     /// it would reset it, and lose what the annex has yet to pass on.
     async fn end(mut self) {
-        let ask = |method| {
-            let request = http::Request::builder().method(method).uri(format!("http://{}/", self.number));
-            self.annex.streams.clone().send_request(request.body(Empty::new()).expect("a number is a host"))
-        };
+        let ask = |method| self.annex.ask(method, self.number);
         if self.would_reset && ask(Method::PATCH).await.is_err() {
             return;
         }
@@ -122,7 +129,7 @@ impl Loan {
 
 pub(crate) async fn lend(stream: impl AsFd, turn: Turn, purpose: Purpose) -> io::Result<Lent> {
     let (annex, place) = find_room().await?;
-    let number = annex.last_number.fetch_add(1, Relaxed);
+    let number = annex.last_number.fetch_add(1, Relaxed) + 1;
     let descriptor = stream.as_fd();
     annex.descriptors.async_io(Interest::WRITABLE, || send(&annex.descriptors, number, descriptor)).await?;
     drop((stream, turn));
@@ -156,6 +163,16 @@ async fn find_room() -> io::Result<(Arc<Annex>, OwnedSemaphorePermit)> {
 }
 
 impl Annex {
+    /// The request is sent at once.
+    fn ask(
+        &self,
+        method: Method,
+        number: u64,
+    ) -> impl Future<Output = hyper::Result<impl Send + use<>>> + use<> {
+        let request = http::Request::builder().method(method).uri(format!("http://{number}/"));
+        self.streams.clone().send_request(request.body(Empty::new()).expect("a number is a host"))
+    }
+
     /// It ends when its connection does, and so with this process.
     async fn start() -> io::Result<Self> {
         let (streams, their_streams) = UnixStream::pair()?;

@@ -22,7 +22,7 @@ use std::{
 
 pub use held::Held;
 pub use helper::serve;
-pub use lender::flush;
+pub use lender::{catch_up, flush};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -442,7 +442,7 @@ mod tests {
         // Each stays within its own bound.
         let fall_behind = |_| {
             let mut junction = Junction::new(0, None, NamespaceId([0; 16]), backlog.clone(), false);
-            (0..200_000).for_each(|_| tray.put(Gathered { after: 0, message: message.clone() }));
+            (0..200_000).for_each(|_| _ = tray.put(Gathered { after: 0, message: message.clone() }));
             junction.take_gathered(&tray).map(|()| junction)
         };
         assert_eq!((0..25).map(fall_behind).collect::<Result<Vec<_>, _>>().err(), Some(BEHIND));

@@ -22,6 +22,7 @@ mod owner;
 mod parcel;
 mod returns;
 mod spread;
+mod waking;
 
 use std::time::Duration;
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::parcel::Parcel;
+use super::{parcel::Parcel, waking};
 use crate::{
     backlog::Backlog,
     line::{Inbox, LineId},
@@ -32,8 +32,14 @@ pub struct Tray {
 }
 
 impl Tray {
-    pub fn put(&self, gathered: Gathered) {
-        self.messages.lock().push(gathered);
+    /// Says whether it was empty. Its entry must then be [woken](Self::wake).
+    pub fn put(&self, gathered: Gathered) -> bool {
+        let mut messages = self.messages.lock();
+        messages.push(gathered);
+        messages.len() == 1
+    }
+
+    pub fn wake(&self) {
         self.filled.notify_one();
     }
 
@@ -73,13 +79,18 @@ impl Spread {
             Some(Parcel::of(*is_text, bytes.split_off(..*length)?, &backlog))
         };
         let messages = self.messages.iter().map(read).collect::<Option<Vec<_>>>()?;
-        for (&(_, after, index), inbox) in self.deliveries.iter().zip(inboxes) {
-            if let Some(inbox) = inbox {
-                inbox.tray.put(Gathered { after, message: messages.get(index)?.clone() });
-            }
-        }
+        self.deliveries.iter().all(|(.., index)| *index < messages.len()).then_some(())?;
+        deliver(self.deliveries.iter().zip(inboxes).filter_map(|(&(_, after, index), inbox)| {
+            Some((inbox?, Gathered { after, message: messages[index].clone() }))
+        }));
         Some(())
     }
+}
+
+fn deliver(deliveries: impl Iterator<Item = (Arc<Inbox>, Gathered)>) {
+    waking::wake(
+        deliveries.filter_map(|(inbox, gathered)| inbox.tray.put(gathered).then_some(inbox)).collect(),
+    );
 }
 
 /// Collects deliveries by node. Dropping it sends them.
@@ -123,6 +134,6 @@ impl Drop for Spreader {
         for (_, Load { trunk, spread, messages, .. }) in self.loads.drain() {
             trunk.spread(spread, &Vec::from_iter(messages.iter().map(|it| it.payload())).concat());
         }
-        self.here.drain(..).for_each(|(inbox, gathered)| inbox.tray.put(gathered));
+        deliver(self.here.drain(..));
     }
 }
