@@ -163,10 +163,12 @@ fn main() -> ExitCode {
         if matches!(cli.command, Command::Node(_) | Command::Coordinator(_)) {
             process::make_room_for_descriptors()?;
         }
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .enable_all()
-            .thread_keep_alive(SPARE_THREAD)
-            .build()?;
+        // All of an annex's bytes pass one lock, so more threads would only wait for it.
+        let mut builder = match cli.command {
+            Command::Annex => tokio::runtime::Builder::new_current_thread(),
+            _ => tokio::runtime::Builder::new_multi_thread(),
+        };
+        let runtime = builder.enable_all().thread_keep_alive(SPARE_THREAD).build()?;
         runtime.spawn(return_freed_memory());
         let outcome = runtime.block_on(async {
             tokio::select! {
