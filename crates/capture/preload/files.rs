@@ -22,7 +22,9 @@ use crate::{
     program::Context,
     removals::Removals,
     ring::Ring,
-    sqlite, sums,
+    sqlite,
+    strain::{self, Instances},
+    sums,
     sys::{self, EBADF, EIO, ENOENT, Errno, File, Result, Stat},
     transactions::{Kind, Transactions},
     wal::Wal,
@@ -69,6 +71,7 @@ pub struct Files {
     postponed: Postponed,
     parents: Parents,
     transactions: Transactions,
+    instances: Instances,
     /// Databases that the node believes to be open.
     announced: HashSet<FileName>,
     /// Real descriptors whose writes are published.
@@ -93,6 +96,7 @@ impl Files {
             postponed: Postponed::default(),
             parents: Parents::default(),
             transactions: Transactions::default(),
+            instances: Instances::default(),
             announced: HashSet::new(),
             watched: HashMap::new(),
             originals: Vec::new(),
@@ -262,7 +266,14 @@ impl Files {
         match (message, Context::running()) {
             (Message::Entrypoint, _) => transactions.listeners.add_entrypoints(),
             (Message::LoadedCode, _) => transactions.listeners.add_loaded_code(),
-            (Message::AnyNotices, _) => return self.ring.take_notices(notices),
+            (Message::AnyNotices, _) => {
+                strain::weigh_heap(self.ring.header);
+                return self.ring.take_notices(notices);
+            }
+            (Message::Constructed(object), Some(context)) => {
+                strain::weigh_heap(self.ring.header);
+                self.instances.add(context, object, self.ring.header);
+            }
             (Message::Received, _) => self.ring.count_message(),
             (Message::Chunk, Some(context)) => transactions.told(context),
             (Message::HiddenSource, Some(context)) => {
@@ -610,6 +621,11 @@ impl Files {
             self.originals.clear();
         }
         self.parents.forget();
+        if let Some((object, ms)) = self.instances.take_long_turn()
+            && let Some(name) = self.announced.iter().find(|name| name.id == object)
+        {
+            self.ring.publish(Tag::LongTurn, name, ms.into(), &[]);
+        }
         self.ring.announce();
         !self.transactions.any_awaited() && self.uncommitted.is_empty()
     }

@@ -20,7 +20,7 @@ use crate::{
     files::{FIRST_VIRTUAL, Files},
     mailbox::{MAILBOX_BYTES, Mailbox},
     name::{self, Place, Role},
-    spill, sqlite,
+    spill, sqlite, strain,
     sys::{self, ENOENT, Result, Stat, check, report, syscall},
 };
 
@@ -317,6 +317,7 @@ pub fn before_sending(fd: c_int) {
 pub fn before_polling(may_sleep: bool) {
     if let Some(polls) = POLLS.get() {
         polls.fetch_add(1, Relaxed);
+        UNSETTLED.set(UNSETTLED.get() || strain::has_had_long_turn());
     }
     if UNSETTLED.get() {
         UNSETTLED.set(!with_files(|files| files.settle(may_sleep)));

@@ -5,7 +5,7 @@
 
 use std::sync::OnceLock;
 
-use crate::wire::NOTICE_BYTES;
+use crate::{name, wire::NOTICE_BYTES};
 
 /// A whole number of pages on any machine.
 pub const MAILBOX_BYTES: usize = 64 << 10;
@@ -30,6 +30,8 @@ pub enum Message {
     AnyNotices,
     /// Isolates with no glue may run from now on, as entrypoints and as facets.
     LoadedCode,
+    /// The running instance has been constructed, for the object with this id.
+    Constructed([u8; 32]),
 }
 
 #[repr(C)]
@@ -64,6 +66,9 @@ impl Mailbox {
             7 => Some(Message::Received),
             8 => self.is_first_to_ask().then_some(Message::AnyNotices),
             9 => Some(Message::LoadedCode),
+            10 if self.is_first_to_ask() => {
+                name::parse_id(str::from_utf8(&self.notices.bytes[..64]).ok()?).map(Message::Constructed)
+            }
             _ => None,
         }
     }

@@ -61,7 +61,7 @@ pub fn parse(path: &[u8]) -> Option<([u8; 32], u32, Role)> {
     }
 }
 
-fn parse_id(hex: &str) -> Option<[u8; 32]> {
+pub fn parse_id(hex: &str) -> Option<[u8; 32]> {
     let digits: &[u8; 64] = hex.as_bytes().try_into().ok()?;
     let digit = |at: usize| char::from(digits[at]).to_digit(16).map(|value| value as u8);
     let mut id = [0; 32];

@@ -18,7 +18,7 @@ use crate::{
 };
 
 pub struct Ring {
-    header: &'static Header,
+    pub header: &'static Header,
     records: *mut u8,
     published: u64,
 }

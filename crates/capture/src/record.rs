@@ -1,6 +1,6 @@
 //! What the preload library reports. The bytes come from a tenant's process, so any are survivable.
 
-use std::{borrow::Cow, ops::Range};
+use std::{borrow::Cow, ops::Range, time::Duration};
 
 use leasehold_model::ObjectId;
 
@@ -52,6 +52,8 @@ pub enum Event<'a> {
         file: FileId,
         at_ms: u64,
     },
+    /// The object has kept the process's thread for so much CPU time.
+    LongTurn(Duration),
     /// The process is blocked until it has an [`Answer`](crate::Answer) that these pages are in the file.
     Wanted {
         file: FileId,
@@ -103,8 +105,8 @@ pub(crate) struct Head {
 impl Head {
     pub fn decode(bytes: &[u8; RECORD_HEAD]) -> Option<Self> {
         use Tag::{
-            Added, Alarm, BareRemoval, Changed, Closed, Commit, Found, Hold, Opened, Read, Release, Removed,
-            Resized, Undone, Wanted,
+            Added, Alarm, BareRemoval, Changed, Closed, Commit, Found, Hold, LongTurn, Opened, Read, Release,
+            Removed, Resized, Undone, Wanted,
         };
         let (tag, bytes) = bytes.split_first_chunk()?;
         let (file, bytes) = bytes.split_first_chunk()?;
@@ -127,6 +129,7 @@ impl Head {
             Wanted,
             BareRemoval,
             Undone,
+            LongTurn,
         ]
         .into_iter()
         .find(|known| *known as u32 == u32::from_le_bytes(*tag))?;
@@ -170,6 +173,7 @@ impl Head {
             Tag::Alarm => Event::Alarm((self.value != NO_ALARM).then_some(self.value / 1_000_000)),
             Tag::Commit => Event::Commit,
             Tag::Undone => Event::Undone { file: self.file, at_ms: self.value },
+            Tag::LongTurn => Event::LongTurn(Duration::from_millis(index.into())),
             Tag::BareRemoval => Event::BareRemoval,
             Tag::Hold | Tag::Release => Event::Held(self.tag == Tag::Hold),
             Tag::Wanted => Event::Wanted { file: self.file, pages: index..(self.value >> 32) as u32 },

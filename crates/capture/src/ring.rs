@@ -168,6 +168,15 @@ impl Ring {
         self.mapping.header().resizes_ended.load(SeqCst)
     }
 
+    /// Gives what the heap had before any object, what it has now, and whether a long turn is running.
+    pub fn strain(&self) -> impl Fn() -> (u64, u64, bool) + Send + Sync + use<> {
+        let mapping = self.mapping.clone();
+        move || {
+            let Header { first_heap_bytes, heap_bytes, long_turn_ms, .. } = mapping.header();
+            (first_heap_bytes.load(Relaxed), heap_bytes.load(Relaxed), long_turn_ms.load(Relaxed) > 0)
+        }
+    }
+
     /// Sets how much the process may add to files from now on, and what its temporary files may take regardless.
     /// With `None`, not even small databases may grow.
     ///

@@ -39,8 +39,8 @@ pub const FILES_FAILED: i32 = 74;
 pub const LOST_TURN: i32 = 75;
 
 /// The library finds these functions of workerd's in an environment variable. That has each one's distance
-/// from the program's entry point, with commas between.
-pub const FUNCTIONS: [&str; 10] = [
+/// from the program's entry point, with commas between, and then the offset of a thread-local variable.
+pub const FUNCTIONS: [&str; 12] = [
     "sqlite3_auto_extension",
     "sqlite3_config",
     "sqlite3_db_cacheflush",
@@ -51,6 +51,8 @@ pub const FUNCTIONS: [&str; 10] = [
     "sqlite3_trace_v2",
     "_ZN7workerd9IoContext10hasCurrentEv",
     "_ZN7workerd9IoContext7currentEv",
+    "_ZN2v87Isolate13TryGetCurrentEv",
+    "_ZN2v87Isolate17GetHeapStatisticsEPNS_14HeapStatisticsE",
 ];
 pub const FUNCTIONS_VARIABLE: &str = "LEASEHOLD_FUNCTIONS";
 
@@ -74,6 +76,12 @@ pub struct Header {
     pub polls: AtomicU32,
     /// How many WebSocket messages have been given to a handler.
     pub messages: AtomicU32,
+    /// How long the turn that is running has taken, once that is long.
+    pub long_turn_ms: AtomicU32,
+    /// What counts toward the JavaScript heap's limit, garbage included, as of the last order or new instance.
+    pub heap_bytes: AtomicU64,
+    /// The same from before any instance was made.
+    pub first_heap_bytes: AtomicU64,
     /// How many commits and temporary files the library has refused, for needing more than `room`.
     pub refusals: AtomicU32,
     /// Set by the node while the tenant is over its quota. Then even a small database needs `room`.
@@ -136,4 +144,6 @@ pub enum Tag {
     BareRemoval,
     /// The file's uncommitted changes have been lost. The value is the time, in milliseconds since 1970.
     Undone,
+    /// The object has kept the process's thread for this many milliseconds.
+    LongTurn,
 }

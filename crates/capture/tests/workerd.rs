@@ -103,7 +103,7 @@ impl Mirror {
                 self.undone += 1;
                 self.undone_while_held += usize::from(self.is_held);
             }
-            Event::Wanted { .. } => {}
+            Event::Wanted { .. } | Event::LongTurn(_) => {}
             Event::Alarm(time) => *alarm_ms = time,
             Event::Commit => {
                 assert!(!self.ends_with_removal, "a removal alone was committed with no check");

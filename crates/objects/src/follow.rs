@@ -253,5 +253,6 @@ async fn old_suspects(node: &ObjectsNode) {
     loop {
         sleep(Duration::from_secs(1)).await;
         node.suspects.forget_old();
+        node.apart.forget_old();
     }
 }

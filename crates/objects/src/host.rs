@@ -22,7 +22,7 @@ use leasehold_model::{
     catalog::{Catalog, Tenant},
     version::Version,
 };
-use leasehold_runtime::{Closed, HostStart, ObjectHost, Order, Process, Runner};
+use leasehold_runtime::{Closed, Exit, HostStart, ObjectHost, Order, Process, Runner, Runtimes, Strain};
 use leasehold_storage::{JointGate, Storage};
 use metrics::{counter, gauge};
 use parking_lot::{Mutex, MutexGuard};
@@ -42,6 +42,7 @@ use crate::{
     library,
     orders::Orders,
     pace::Pace,
+    relief::{Growth, relieve},
     suspects::Fault,
     target::Target,
     waiting::Waiting,
@@ -77,6 +78,8 @@ pub struct Host {
     pub unsettled_objects: AtomicUsize,
     /// Set before it has ended, if its code ended it.
     pub fault: OnceLock<Fault>,
+    pub heap_grew: Notify,
+    growth: Mutex<Growth>,
     intake: Mutex<Intake>,
     process: SetOnce<Result<Process, Refusal>>,
     ended: CancellationToken,
@@ -95,6 +98,11 @@ impl Host {
         let (ring, doorbell, descriptors) = Ring::new()?;
         let saved = storage.gate().joint();
         let counts = ring.polls_and_messages();
+        let strain = ring.strain();
+        start.runner.watch_strain(move || {
+            let (first_heap_bytes, heap_bytes, is_in_long_turn) = strain();
+            Strain { first_heap_bytes, heap_bytes, is_in_long_turn }
+        });
         let host = Arc::new(Self {
             intake: Mutex::new(Intake::new(ring, folder.namespaces_by_inode.clone(), saved.clone())),
             runner: start.runner.clone(),
@@ -112,6 +120,8 @@ impl Host {
             crowd: Crowd::default(),
             unsettled_objects: AtomicUsize::new(0),
             fault: OnceLock::new(),
+            heap_grew: Notify::new(),
+            growth: Mutex::default(),
             process: SetOnce::new(),
             ended: CancellationToken::new(),
         });
@@ -123,7 +133,7 @@ impl Host {
             settings,
             doorbell,
             counts,
-            hosts.start_failed.clone(),
+            (hosts.runtimes.clone(), hosts.start_failed.clone()),
         ));
         Ok(host)
     }
@@ -135,7 +145,7 @@ impl Host {
         settings: ObjectHost,
         doorbell: Doorbell,
         counts: impl Fn() -> (u32, u32) + Send + Sync + 'static,
-        start_failed: Arc<Notify>,
+        (runtimes, start_failed): (Runtimes, Arc<Notify>),
     ) {
         gauge!("leasehold_object_processes").increment(1);
         match self.spawn(start, &tenant, settings).await {
@@ -151,6 +161,7 @@ impl Host {
                 tokio::select! {
                     () = self.pump(&doorbell) => {}
                     () = self.confirm_removals() => {}
+                    never = relieve(&self, &runtimes) => match never {},
                     failure = orders => self.fail(&format!("an order failed: {failure}")),
                     () = self.run_until_retired() => {}
                     () = self.runner.killed() => {}
@@ -160,12 +171,13 @@ impl Host {
                 }
                 self.runner.kill();
                 let objects = self.runner.seats();
-                process.exited().await;
-                if self.orders.lost_grants.load(Relaxed)
+                let is_for_memory =
+                    process.exited().await == Exit::MemoryLimit || self.orders.lost_grants.load(Relaxed);
+                if is_for_memory
                     || process.was_ended_by_its_code().await
                     || process.has_exited_with(LOST_TURN).await
                 {
-                    _ = self.fault.set(Fault::new(process.id(), objects));
+                    _ = self.fault.set(Fault::new(process.id(), objects, is_for_memory));
                 }
             }
             Err(error) => {
@@ -288,6 +300,9 @@ impl Host {
             self.breach(&breach);
         }
         self.runner.set_instances(intake.instances());
+        if self.growth.lock().note(self.runner.heap_share()) {
+            self.heap_grew.notify_one();
+        }
         if let Some(Ok(process)) = self.process.get() {
             process.report_objects(intake.instances(), intake.alarm_signs());
         }

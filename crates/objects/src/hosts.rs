@@ -98,8 +98,8 @@ impl Hosts {
         }
     }
 
-    pub fn has_place_for_large(&self, version: VersionId) -> bool {
-        self.runtimes.has_room() || self.runtimes.first_host::<Host>(version, Some(Purpose::Large)).is_some()
+    pub fn has_place_for_heavy(&self, version: VersionId) -> bool {
+        self.runtimes.has_room() || self.runtimes.first_host::<Host>(version, Some(Purpose::Heavy)).is_some()
     }
 
     pub fn all(&self) -> Vec<Arc<Host>> {

@@ -397,6 +397,10 @@ impl Residents {
                     holding.undone_at_ms = Some(at_ms);
                 }
             }
+            Event::LongTurn(turn) => {
+                let holding = self.by_key.get(&key).and_then(|resident| resident.holding.as_ref());
+                holding.and_then(|it| it.grant.upgrade()).inspect(|grant| grant.note_long_turn(turn));
+            }
             event => self.change(key, event)?,
         }
         Ok(())
@@ -493,11 +497,15 @@ impl Holding {
                 self.object.commit(self.change.take().unwrap_or_default())?;
                 let size = Size::of(self.object.size());
                 if std::mem::replace(&mut self.size, size) != size {
-                    self.grant.upgrade().inspect(|grant| grant.resized.notify_one());
+                    self.grant.upgrade().inspect(|grant| grant.grew.notify_one());
                 }
             }
             Event::Opened(_) | Event::Found { .. } | Event::Read { .. } | Event::Wanted { .. } => {}
-            Event::Closed | Event::Held(_) | Event::Undone { .. } | Event::BareRemoval => {}
+            Event::Closed
+            | Event::Held(_)
+            | Event::Undone { .. }
+            | Event::BareRemoval
+            | Event::LongTurn(_) => {}
         }
         Ok(())
     }

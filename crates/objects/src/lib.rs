@@ -19,12 +19,14 @@
 //! | `pace` | A busy process's queue stands in the node, so its objects' work and hand-overs wait behind no crowd |
 //! | `queue` | A busy object's calls take turns with its neighbours', and those that nobody waits for are dropped |
 //! | `waiting` | Calls that stay open keep no other kind of call out |
+//! | `relief`, `apart` | Objects that share a process neither fill its heap between them, nor keep waiting for one of them |
 //! | `room` | Objects stay within the memory budget |
 //! | `thinning` | Below format 5, a move holds calls only while the objects in use leave |
 //! | `doors` | Below format 5, no object leaves in a move while another's work may still call it |
 //! | `suspects` | An alarm that ends its process is given up, and its neighbours' alarms are not |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
+mod apart;
 mod disk_shares;
 mod doors;
 mod follow;
@@ -41,6 +43,7 @@ mod orders;
 mod pace;
 mod probe;
 mod queue;
+mod relief;
 mod room;
 mod suspects;
 mod target;

@@ -27,6 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Knock, Refusal, Visit,
+    apart::Apart,
     disk_shares::DiskShares,
     doors::{Doors, Shut},
     follow,
@@ -91,6 +92,7 @@ pub(crate) struct ObjectsNode {
     pub grants: Mutex<HashMap<ObjectKey, Arc<Grant>>>,
     pub stragglers: Stragglers,
     pub suspects: Suspects,
+    pub apart: Apart,
     pub openings: Openings,
     pub disk_shares: DiskShares,
     grant_shares: Shares,
@@ -113,6 +115,7 @@ impl Objects {
             grants: Mutex::default(),
             stragglers: Stragglers::default(),
             suspects: Suspects::default(),
+            apart: Apart::default(),
             openings: Openings::default(),
             disk_shares: DiskShares::default(),
             grant_shares: Shares::new(options.max_objects as u64),

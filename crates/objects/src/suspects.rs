@@ -21,7 +21,7 @@ const MOST_RETRIES: u32 = 6;
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const WAYS: usize = 8;
 /// Longer than any pause and run together. It clears out objects that have left the node.
-const REMEMBERED: Duration = Duration::from_secs(3600);
+pub const REMEMBERED: Duration = Duration::from_secs(3600);
 
 /// Names a process for suspects: the one that they were in, and which share of its suspects.
 pub type Share = (ProcessId, usize);
@@ -30,12 +30,21 @@ pub type Share = (ProcessId, usize);
 pub struct Fault {
     process: ProcessId,
     was_shared: bool,
+    /// Whether its objects may have run out of memory between them.
+    pub is_for_shared_memory: bool,
     suspects: AtomicUsize,
+    others: AtomicUsize,
 }
 
 impl Fault {
-    pub fn new(process: ProcessId, objects: usize) -> Self {
-        Self { process, was_shared: objects > 1, suspects: AtomicUsize::new(0) }
+    pub fn new(process: ProcessId, objects: usize, is_for_memory: bool) -> Self {
+        let (was_shared, (suspects, others)) = (objects > 1, Default::default());
+        Self { process, was_shared, is_for_shared_memory: was_shared && is_for_memory, suspects, others }
+    }
+
+    /// It is none of those for alarms.
+    pub fn next_share_for_memory(&self) -> Share {
+        (self.process, WAYS + self.others.fetch_add(1, Relaxed) % (WAYS / 2))
     }
 }
 

@@ -60,7 +60,7 @@ pub use nesting::Hop;
 pub use options::Options;
 pub use orders::{Answer, ListedSocket, Look, Order, SocketList, Stopped};
 pub use output::{Cause, Collector, Event, Point, Report};
-pub use pool::{Booking, Claim, Expected, HostStart, Mark, Purpose, Runner, Seat};
+pub use pool::{Booking, Claim, Expected, FILLED, HostStart, Mark, Purpose, Runner, Seat, Strain};
 pub use process::{ObjectHost, Process};
 pub use relay::CfBlob;
 pub use runtimes::{Runtimes, StartError};

@@ -156,7 +156,7 @@ pub(crate) struct Life {
     manner: Mutex<Manner>,
     pub role: Role,
     pub is_roomy: bool,
-    heap_bytes: u64,
+    pub heap_bytes: u64,
     limits: Limits,
     watch: Mutex<Watch>,
 }

@@ -25,7 +25,7 @@ const ALLOWED: &[c_long] = &[
     SYS_getrusage, SYS_gettimeofday, SYS_getuid, SYS_prlimit64, SYS_sysinfo, SYS_uname,
     // Waiting.
     SYS_clock_nanosleep, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_eventfd2,
-    SYS_nanosleep, SYS_ppoll, SYS_timerfd_create, SYS_timerfd_settime,
+    SYS_nanosleep, SYS_ppoll, SYS_setitimer, SYS_timerfd_create, SYS_timerfd_settime,
     // Descriptors.
     SYS_close, SYS_dup, SYS_dup3, SYS_fcntl, SYS_lseek, SYS_pipe2, SYS_pread64, SYS_preadv, SYS_pwrite64,
     SYS_pwritev, SYS_read, SYS_readv, SYS_sendfile, SYS_write, SYS_writev,

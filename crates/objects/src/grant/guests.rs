@@ -65,22 +65,19 @@ impl Grant {
 }
 
 impl Stay<'_> {
-    pub async fn expect_guests(&self, saved: Arc<[u8]>) {
-        match spawn_blocking(move || GuestList::decode(&saved))
-            .await
-            .unwrap_or_else(|error| Err(error.into()))
-        {
-            Ok(guests) => {
-                let has_feed =
-                    guests.sent.len() >= LEAST_FOR_A_FEED && self.node.member.format() >= Format::V0_6;
-                self.guests.expect(&guests, has_feed, self.host().files_to_keep.clone());
-                let order = Order::ExpectSockets { key: *self.key(), list: guests.list.into(), has_feed };
-                self.host().orders.change_grant(order).await;
-            }
-            Err(error) => {
-                tracing::warn!(object = %self.key(), %error, "can't read the list of an object's WebSockets")
-            }
-        }
+    /// Those that its last process listed. Call it once it has been restored.
+    pub async fn read_guests(&self) -> Option<GuestList> {
+        let saved = self.object.note()?;
+        let read = spawn_blocking(move || GuestList::decode(&saved)).await;
+        let warn = |error: &_| tracing::warn!(object = %self.key(), %error, "can't read the list of an object's WebSockets");
+        read.unwrap_or_else(|error| Err(error.into())).inspect_err(warn).ok()
+    }
+
+    pub async fn expect_guests(&self, guests: GuestList) {
+        let has_feed = guests.sent.len() >= LEAST_FOR_A_FEED && self.node.member.format() >= Format::V0_6;
+        self.guests.expect(&guests, has_feed, self.host().files_to_keep.clone());
+        let order = Order::ExpectSockets { key: *self.key(), list: guests.list.into(), has_feed };
+        self.host().orders.change_grant(order).await;
     }
 
     pub async fn tend_guests(&self, placement: &Arc<Placement>) -> Infallible {

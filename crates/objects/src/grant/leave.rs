@@ -57,6 +57,7 @@ impl Stay<'_> {
         self.grant.enter_phase(Phase::Leaving);
         let (host, progress) = (self.host(), Progress::default());
         let mut hand_over = HandOver::new(Instant::now(), self.grant.calls(), manner);
+        self.grant.state.lock().making_way.inspect(|grace| hand_over.allow(*grace));
         let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed(manner).fuse()));
         let (mut _watching, _leaving) =
             (hand_over.is_on_trial().then(|| host.orders.watch()), host.crowd.count_leaving());
@@ -214,10 +215,10 @@ impl Stay<'_> {
 
     fn facts(&self, needed_at: Option<Instant>, progress: &Progress) -> Facts {
         let (host, key) = (self.host(), self.key());
-        let (turnover, has_open_calls, hold) = {
+        let (turnover, has_open_calls, hold, takes_guests) = {
             let state = self.grant.state.lock();
             let hold = state.stake.as_ref().map(|stake| (stake.since, stake.hold.is_closed()));
-            (state.turnover, state.open_calls.any(), hold)
+            (state.turnover, state.open_calls.any(), hold, state.making_way.is_some())
         };
         // It is read first, since the ring has had its last drain by then.
         let has_ended = host.has_ended();
@@ -248,8 +249,8 @@ impl Stay<'_> {
             has_guests: self.guests.are_moving(),
             has_closed_guests: self.guests.closed_one_at().is_some(),
             // Growth can wait until the instance has gone, which alone shows that unseen work is over.
-            has_other_work: self.has_other_work()
-                || work == Work::Unseen && is_running && self.size() == Size::Large,
+            has_other_work: self.has_other_work(takes_guests)
+                || work == Work::Unseen && is_running && self.is_heavy(),
             work,
             is_running,
             is_whole,

@@ -145,9 +145,9 @@ impl<'a> Stay<'a> {
         let class = version.classes.iter().find(|(_, class)| class.namespace == grant.key.namespace);
         let class = class.ok_or(Refusal::Gone)?.0.clone();
         let suspect = node.suspects.get(&grant.key, version.id, object.alarm());
-        let purpose = match Size::of(object.size()) {
-            Size::Large => Some(Purpose::Large),
-            _ => suspect.map(|it| Purpose::Suspects(it.share)),
+        let purpose = match (Size::of(object.size()), node.apart.purpose(&grant.key)) {
+            (Size::Large, _) | (_, Some(Purpose::Heavy)) => Some(Purpose::Heavy),
+            (_, apart) => suspect.map(|it| Purpose::Suspects(it.share)).or(apart),
         };
         let seat = node.hosts.seat(&storage, target.tenant, &version, purpose);
         let seat = seat.map_err(|error| Refusal::because("its process did not start", error))?;
@@ -211,7 +211,7 @@ impl<'a> Stay<'a> {
             called_away = self.called_away() => called_away.map(|()| None),
             () = self.object.left_behind() => Ok(None),
             () = self.host().runner.retired() => self.host().failure_to_start().map_or(Ok(None), Err),
-            placed = Box::pin(self.place(place)) => placed.map(Some),
+            placed = Box::pin(self.place(place)) => placed,
         };
         let kept = tokio::select! {
             biased;
@@ -222,6 +222,11 @@ impl<'a> Stay<'a> {
             && let Some(alarm_ms) = self.due_alarm()
         {
             self.node.suspects.add(*self.key(), self.host().version.id, alarm_ms, fault);
+        }
+        if let Some(fault) = self.host().fault.get().filter(|fault| fault.is_for_shared_memory)
+            && self.grant.last_used().elapsed() < IDLE_CHECK
+        {
+            self.node.apart.add_out_of_memory(*self.key(), fault);
         }
         placed.map(|_| kept)
     }
@@ -307,17 +312,20 @@ impl<'a> Stay<'a> {
         self.object.alarm().is_some_and(|at_ms| Duration::from_millis(at_ms).abs_diff(now) < ALARM_HORIZON)
     }
 
-    /// Puts the object's files in place, and tells the process that the object is its own.
-    async fn place(&self, place: Place) -> Result<Arc<Placement>, Refusal> {
+    /// Puts the object's files in place, and tells the process that the object is its own. Gives nothing if it belongs in another.
+    async fn place(&self, place: Place) -> Result<Option<Arc<Placement>>, Refusal> {
         let (host, key) = (self.host(), *self.key());
         if self.needs_restore {
             self.object.restore_on_demand(&host.folder.of(key.namespace)).await?;
+        }
+        let guest_list = Box::pin(self.read_guests()).await;
+        if guest_list.as_ref().is_some_and(|guests| self.is_misplaced_with(guests)) {
+            return Ok(None);
         }
         let process = host.process().await?.clone();
         disk_shares::admit(self.node, host, &self.object).await;
         let name = self.object.name().or_else(|| self.grant.state.lock().name.take());
         self.grant.state.lock().name.clone_from(&name);
-        let guest_list = self.object.note();
         // An inert instance may have opened the database before its file was there...
         self.stop_instances().await;
         host.saved.enter(&self.object.gate());
@@ -350,7 +358,7 @@ impl<'a> Stay<'a> {
         };
         let class = self.class.clone();
         let agent = self.agent.get_or_init(|| Agent::within(process.agent())).clone();
-        Ok(Arc::new(Placement {
+        Ok(Some(Arc::new(Placement {
             process,
             class,
             gate: gate.into(),
@@ -359,7 +367,7 @@ impl<'a> Stay<'a> {
             woken: AtomicBool::new(false),
             queue: OnceLock::new(),
             agent,
-        }))
+        })))
     }
 
     /// Comes before the grant, so that an alarm is given up even if its object's constructor never returns.

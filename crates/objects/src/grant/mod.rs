@@ -68,8 +68,8 @@ pub struct Grant {
     phase_changed: Notify,
     /// Tells the grant's own task that it is to leave, that its calls have finished, or that its kept files are wanted.
     attention: Notify,
-    /// Tells that task that the object has another [`Size`].
-    pub resized: Notify,
+    /// Tells that task that the object has another [`Size`], a crowd of sockets, or has had a long turn.
+    pub grew: Notify,
     /// This object's part of the number that a node may hold.
     _share: Share,
 }
@@ -99,6 +99,10 @@ struct State {
     stake: Option<Stake>,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
+    /// How long such a one may wait for calls, if it takes hibernatable sockets along.
+    making_way: Option<Duration>,
+    /// The latest, until it has been counted.
+    long_turn: Option<Duration>,
     /// Whether a move has paused its alarms, ahead of its hold.
     are_alarms_paused: bool,
     /// Calls that have finished since [`Grant::take_calls`] was last called.
@@ -210,6 +214,8 @@ impl Grant {
             has_begun_hook: false,
             stake: None,
             may_stay: false,
+            making_way: None,
+            long_turn: None,
             are_alarms_paused: false,
             calls: 0,
             visits: 0,
@@ -227,7 +233,7 @@ impl Grant {
             state: state.into(),
             phase_changed: Notify::new(),
             attention: Notify::new(),
-            resized: Notify::new(),
+            grew: Notify::new(),
             _share: share,
         })
     }
@@ -411,7 +417,7 @@ impl Grant {
         if !matches!(phase, Phase::Leaving) {
             (state.placement, state.ajar, state.stake) = (None, None, None);
             (state.sent_off, state.serves_on, state.straggling) = (None, false, None);
-            (state.are_alarms_paused, state.has_begun_hook) = (false, false);
+            (state.are_alarms_paused, state.has_begun_hook, state.making_way) = (false, false, None);
         }
         state.phase = phase;
         drop(state);

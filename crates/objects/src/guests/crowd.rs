@@ -5,8 +5,6 @@ use std::{sync::Arc, time::Duration};
 use leasehold_runtime::Runner;
 use tokio::time::{sleep, timeout};
 
-/// Dropping this many takes several times as long as starting another process.
-const LARGE: usize = 1000;
 /// For the process's other objects to be frozen or to leave. One that takes longer has calls or work to finish.
 const PATIENCE: Duration = Duration::from_millis(1500);
 const PAUSE: Duration = Duration::from_millis(20);
@@ -26,12 +24,15 @@ fn count(holders: &Arc<()>) -> usize {
 }
 
 impl Crowd {
+    /// Dropping this many takes several times as long as starting another process.
+    pub const LARGE: usize = 1000;
+
     pub fn guests(&self) -> usize {
         count(&self.guests)
     }
 
     pub fn is_large(&self) -> bool {
-        self.guests() >= LARGE
+        self.guests() >= Self::LARGE
     }
 
     /// Keep the result for the length of an object's hand-over.

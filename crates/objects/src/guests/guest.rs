@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use leasehold_model::flaw;
 use leasehold_runtime::{Gate, Order};
 
-use super::{Guests, Stage, Wire};
+use super::{Crowd, Guests, Stage, Wire};
 use crate::{Objects, Visit, gate::CallGate, grant::Grant};
 
 /// The glue is told of ended sockets this many at a time.
@@ -105,6 +105,9 @@ impl Objects {
             state.expected.remove(&id);
             state.seats.remove(&id);
             state.joined.insert(id.clone(), wire);
+            if state.joined.len() == Crowd::LARGE {
+                visit.grant.grew.notify_one();
+            }
             if is_first {
                 guests.changed.notify_waiters();
             }

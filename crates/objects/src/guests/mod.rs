@@ -130,6 +130,11 @@ impl Guests {
         state.joined.is_empty() && state.expected.is_empty()
     }
 
+    pub fn count(&self) -> usize {
+        let state = self.state.lock();
+        state.joined.len() + state.expected.len()
+    }
+
     pub async fn until_any(&self) {
         self.until(|| !self.is_empty()).await;
     }
@@ -186,6 +191,12 @@ impl Guests {
     /// Whether the object has just closed one, so that its client's answer is still to be expected.
     pub fn awaits_close(&self) -> bool {
         self.closed_one_at().is_some_and(|at| at.elapsed() < CLOSE_ANSWER)
+    }
+
+    /// Whether the object has closed one, and has yet to hear its client's answer.
+    pub fn is_owed_a_close(&self) -> bool {
+        let state = self.state.lock();
+        state.closed_one_at.is_some() && state.joined.values().any(|wire| wire.tally().owes_close)
     }
 
     /// Those whose clients have yet to take a message or to answer a Close, with how many messages each has been sent.

@@ -69,7 +69,7 @@ pub struct Facts {
     pub has_guests: bool,
     /// Whether it has closed one of those in this process. The client may not have answered.
     pub has_closed_guests: bool,
-    /// A socket, a stream or a due alarm.
+    /// A stream, a due alarm, or a socket that is not to go with it.
     pub has_other_work: bool,
     /// What the last [`Task::Look`] found, if that is to be waited for.
     pub work: Work,
@@ -149,6 +149,8 @@ pub struct HandOver {
     is_look_stale: bool,
     is_killed: bool,
     is_optional: bool,
+    /// When an optional one is called off.
+    optional_until: Instant,
     /// Until it can no longer be called off.
     trial: Option<Trial>,
     began: Instant,
@@ -183,6 +185,7 @@ impl HandOver {
             is_look_stale: false,
             is_killed: false,
             is_optional: manner == Manner::Optional,
+            optional_until: now + CALL_GRACE,
             trial,
             began: now,
             grace: Grace::new(now, calls),
@@ -201,6 +204,11 @@ impl HandOver {
             has_let_go: false,
             keep_files: false,
         }
+    }
+
+    /// Gives an optional one this long for the calls that are in flight. Call it before any step.
+    pub fn allow(&mut self, grace: Duration) {
+        self.optional_until = self.began + grace;
     }
 
     pub fn is_optional(&self) -> bool {
@@ -432,7 +440,7 @@ impl HandOver {
     }
 
     fn finish_work(&mut self, now: Instant, facts: Facts) -> Action {
-        let ends = self.began + CALL_GRACE;
+        let ends = self.optional_until;
         if facts.calls > 0 || facts.has_other_work {
             self.look_at.get_or_insert(now);
             return if now < ends { Action::Wait(Some(ends)) } else { Action::CallOff };

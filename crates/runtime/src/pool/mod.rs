@@ -7,6 +7,7 @@
 //! | Module | Decides |
 //! | --- | --- |
 //! | `crew`, `seats` | Which process gets a request, or an object |
+//! | `strain` | Which has no heap or no time for another object |
 //! | `scale` | When there should be one more, or one fewer |
 //! | `limits` | Which must be replaced, since their tenant's limits have changed |
 //! | `start` | When a start has its memory and its turn |
@@ -29,6 +30,7 @@ mod runner;
 mod scale;
 mod seats;
 mod start;
+mod strain;
 
 use std::{
     collections::HashMap,
@@ -45,6 +47,7 @@ pub use reception::Booking;
 pub use runner::Runner;
 pub use seats::{Purpose, Seat};
 pub use start::HostStart;
+pub use strain::{FILLED, Strain};
 use tokio::sync::Notify;
 
 pub(crate) use self::{afterwork::Afterwork, arrears::StorageCalls};

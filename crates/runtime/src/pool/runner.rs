@@ -18,7 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
-use super::{afterwork::Afterwork, notice::Notice, reception::Reception, scale::Backlog, seats::Purpose};
+use super::{
+    afterwork::Afterwork, notice::Notice, reception::Reception, scale::Backlog, seats::Purpose,
+    strain::Strain,
+};
 use crate::{Process, RunError, config::Role};
 
 pub struct Runner {
@@ -33,6 +36,7 @@ pub struct Runner {
     pub(super) host: OnceLock<Weak<dyn Any + Send + Sync>>,
     pub(super) purpose: OnceLock<Purpose>,
     pub(super) backlog: Backlog,
+    pub(super) strain: OnceLock<Box<dyn Fn() -> Strain + Send + Sync>>,
     pub(super) awaits_room: AtomicBool,
     pub(super) notice: Mutex<Notice>,
     pub(super) seats: AtomicUsize,
@@ -62,6 +66,7 @@ impl Runner {
             host: OnceLock::new(),
             purpose: OnceLock::new(),
             backlog: Backlog::of_new_process(),
+            strain: OnceLock::new(),
             awaits_room: false.into(),
             notice: Mutex::default(),
             seats: 0.into(),

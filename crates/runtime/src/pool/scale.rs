@@ -102,6 +102,7 @@ impl Runner {
 
     fn needs_a_core(&self, now: Instant) -> bool {
         match self.hosts_objects() {
+            true if self.is_in_long_turn() => true,
             true => self.crowding() == 0 && (self.is_starting() || !self.backlog.wait(now).is_zero()),
             false => self.serving().is_some_and(|it| it.life().load_percent.load(Relaxed) >= HOT_PERCENT),
         }

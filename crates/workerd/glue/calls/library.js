@@ -8,15 +8,18 @@ const LABEL = new TextEncoder().encode("leasehold's mail");
 export const [CHUNK, HIDDEN_SOURCE, ENTRYPOINT, WHICH_TRANSACTION, RESETTING, ABORTING_FACETS, RECEIVED] = [1, 2, 3, 4, 5, 6, 7];
 const ANY_NOTICES = 8;
 export const LOADED_CODE = 9;
+const CONSTRUCTED = 10;
 
 const Bytes = Uint8Array;
 const decode = TextDecoder.prototype.decode.bind(new TextDecoder());
+const encodeInto = TextEncoder.prototype.encodeInto.bind(new TextEncoder());
 const resize = uncurry(ArrayBuffer.prototype.resize);
 const mailbox = new ArrayBuffer(MAILBOX_BYTES - 1, { maxByteLength: MAILBOX_BYTES });
 new Uint8Array(mailbox).set(LABEL);
 /** The message, the reply, and the position of the notices that follow. */
 const words = new Uint32Array(mailbox, LABEL.length, 3);
 const NOTICES_AT = LABEL.length + words.byteLength;
+const objectId = new Bytes(mailbox, NOTICES_AT, 64);
 let noticed = 0;
 
 /** @param {number} message */
@@ -34,6 +37,15 @@ function isHeard(message) {
 export function say(message) {
   if (!isHeard(message)) throw new Error("The capture library did not answer.");
   return words[1];
+}
+
+/**
+ * The library then weighs the heap, and knows whose turns the running instance's are.
+ * @param {string} hex
+ */
+export function sayConstructed(hex) {
+  encodeInto(hex, objectId);
+  isHeard(CONSTRUCTED);
 }
 
 /** What the node has posted since the last call. It gives null if any were missed. */

@@ -7,6 +7,7 @@ mod callers;
 mod chains;
 mod deploys;
 mod gate;
+mod heaps;
 mod idle_writes;
 mod large;
 mod leaving;
