@@ -199,6 +199,11 @@ impl Object {
         }
     }
 
+    /// Every second object makes way for its neighbours, and so takes its guests along even when it could stay.
+    fn is_kept_by_socket(&self) -> bool {
+        self.has_socket && !(self.has_guests && self.number.is_multiple_of(2))
+    }
+
     fn facts(&self, world: &World) -> Facts {
         let resident = &world.process.residents[self.number];
         Facts {
@@ -211,7 +216,7 @@ impl Object {
             has_sockets: self.has_socket,
             has_guests: self.has_guests,
             has_closed_guests: false,
-            has_other_work: self.has_socket,
+            has_other_work: self.is_kept_by_socket(),
             work: if let Phase::Leaving(leaving) = &self.phase { leaving.work } else { Work::None },
             is_running: resident.instance.is_some(),
             is_whole: !resident.is_half_published,
@@ -223,6 +228,7 @@ impl Object {
     }
 
     fn act(&mut self, world: &mut World, action: Action) -> Check {
+        let is_kept_by_socket = self.is_kept_by_socket();
         let Phase::Leaving(leaving) = &mut self.phase else { return Ok(()) };
         let (object, now, is_ending) = (self.number, world.now, world.process.reaped_at.is_some());
         let resident = &mut world.process.residents[object];
@@ -278,7 +284,7 @@ impl Object {
                     !(is_spared && is_busy) || is_ending || is_silent,
                     "a trial cut a call or promised work",
                 )?;
-                let has_work = self.has_socket || !resident.calls.is_empty() || work.is_pending();
+                let has_work = is_kept_by_socket || !resident.calls.is_empty() || work.is_pending();
                 resident.calls.clear();
                 if self.has_socket && !self.has_guests && !is_ending {
                     resident.wake();

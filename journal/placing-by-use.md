@@ -1,0 +1,65 @@
+# Placing objects in processes by what they use
+
+## The problem
+
+A function's objects shared one process until it had 1,000, whatever they kept there. Three things came of that.
+
+- 300 rooms of 1 MB filled one heap of 128 MB, were all reset, and were put together again, for ever.
+- Small objects waited behind a neighbour's long query while other cores idled.
+- In [one event](one-event.md), three waiting rooms and the blocks shared a process. A socket keeps about 3.5 KB in the heap, so at 35,000 sockets it ran out of memory and closed them all.
+
+The main job must gain no processes from this. [A second process for a busy shop](busy-processes.md) made its writes slower, since a cart and its seat map then no longer share a put.
+
+## How it could break a promise
+
+| Promise | The danger | Why it holds |
+| --- | --- | --- |
+| The gate, the fence, one process, at most once | A new way out of a process | There is none. Every move is the optional hand-over that growth and eviction use |
+| No work is cut | A move for a neighbour's sake cuts a timer, a stream or a plain socket | That hand-over is called off for any of them. A *trial* was not used: it has a deadline, and would kill a process for the very query that it is moving |
+| Hibernatable sockets stay open | The optional hand-over had never listed any | It takes the same steps after its revocation as a forced one. The simulation now gives it guests. The few sockets that [close at any move](../docs/websockets.md#what-closes-at-any-move) close here too |
+| The ring is tenant input | A process lies about its heap or its turns | It can only spread its own function over 32 processes of each kind, within its tenant's room |
+| A commit is whole | A record of a long turn is taken for the start of one | It is handled apart from the edits |
+| Tenants' shares | Heaps take the budget from others | A process for time needs half of the budget free. One for heap needs room for a whole heap in its tenant's share |
+| A process doesn't crash for being watched | A signal meets workerd in any state | The handler reads one word of workerd's and follows no pointer. V8 is asked only from the function's own JavaScript |
+
+## What is measured, and how
+
+| The heap | Verdict |
+| --- | --- |
+| The process's resident memory | It never shrinks, and 1,000 carts have 300 MB outside the heap |
+| The live size after each collection | V8's function that adds such a callback has been inlined, so there is no symbol to call |
+| Force a collection before deciding | It would have to run inside `mprotect`, inside V8's own resizing of a buffer |
+| **V8's statistics, at each new instance and each check** | They include garbage. So the marks are high, and only growth moves anything |
+
+| Whose turn is long | Verdict |
+| --- | --- |
+| The oldest call in flight | Long polls are older, and alarms are no calls |
+| SQLite's trace of statements | It misses JavaScript |
+| The glue times each call | An RPC has no glue, and would pay for it |
+| `IoContext::current()` in a signal's handler | It follows three pointers, which may be half changed |
+| **A timer on CPU time, and the thread-local word itself** | 50 signals for each second of computing, and none in an idle process. The sandbox now allows `setitimer` |
+
+A pause of the garbage collector is put down to whoever is running. That is one reason why it takes three long turns.
+
+## The rules
+
+docs/internals/objects.md has the table. These were weighed on paper, and not built.
+
+| Option | Why not |
+| --- | --- |
+| Four heaps in every process for objects | V8 collects later in a larger heap, so every shop would grow. It only moves the limit |
+| Learn a weight for each class, and seat by that | With garbage in every reading, one busy seat map would make carts look heavy. And a cold burst is seated before there is any reading |
+| After a crash, halve the function's objects for each process | One object's leak would give a shop 32 processes. Only those that were in use are split, four ways |
+| Move a crowd's neighbours, and leave the room | They may be thousands of carts, at over a millisecond each |
+
+A burst needs no weights, because a busy process is given its calls in batches. Objects whose calls still wait in the node have no instance, so they leave at no cost when the heap passes half.
+
+A room is moved at 1,000 sockets, since an abort takes 0.2 ms for each. One that comes from another node shows its crowd only once it has been restored. It is then seated again before anything joins it, at the price of a second restore.
+
+## What is left
+
+- **An object's first long turns stall the objects that already run beside it.** They can't leave, since that needs their process's thread. `a_small_objects_long_transaction_stalls_no_other_object` is still expected to fail.
+- A cache in a module's variable that takes half of the heap looks like objects' memory. Its function then gets a process for each new object, up to 32.
+- Turns under 100 ms move nothing, however many there are.
+- A facet's turns are put down to nobody.
+- Heaps don't move objects to other nodes, until the node's memory budget does.
