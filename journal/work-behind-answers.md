@@ -53,6 +53,11 @@ We first kept the calls until the answer, and watched only those of requests wit
 | A crowd over 900 pages such as `/de/men/red-boot` lost 64 to 71% of its calls | Languages and shelves divided the sample until no place had many words, so most pages were of no kind | Many rare kinds that owe calls are joined, and keep the words that each place has |
 | A cache of 92 MB, filled by the first requests, was put down to work for good. 55% of 25 requests a second got 503 | From outside the two grow alike | The rule for the heap is gone |
 
+## A cold start
+
+Beside heavy builds, a test's crowd came to owe 1,470 calls, and 26 of its orders were lost. The window's trace showed it growing by half at each step of the objects' cold start, since a call that has not started gives no evidence:
+1,470 is six steps. A process that is loading on this node now counts as a queue, so the window stands still. A cold start on another node, and a slow restore, still look like an outage.
+
 ## The heap
 
 workerd counts buffers toward the heap, whose limit is a fifth of the process's. So the work of 128 requests that each hold 1 MB is lost long before the process is short. The heap's size can't be read, and garbage alone takes many processes that far. We tried twice to infer it:

@@ -191,7 +191,10 @@ impl Pool {
         while let Some(name) = names.pop() {
             for life in others.extract_if(.., |life| life.version.function_name == name) {
                 let late = late_starts.get(&life.version.function).map(|(waited, _)| *waited);
-                longest = longest.max(late.unwrap_or_default()).max(self.delays.at(life.id));
+                // No call starts late until its process has loaded, and the window must not grow meanwhile.
+                let loading =
+                    if life.is_alive() && life.socket.get().is_none() { STEP } else { Duration::ZERO };
+                longest = longest.max(late.unwrap_or(loading)).max(self.delays.at(life.id));
                 names.extend(life.version.bindings.values().filter_map(|binding| match binding {
                     Binding::Service { function, .. } => Some(function.clone()),
                     _ => None,

@@ -1,6 +1,6 @@
 //! Crowds whose work follows their answers.
 
-use leasehold_testbed::{api_result, client};
+use leasehold_testbed::{Fleet, Pauses, api_result, client};
 
 use super::*;
 
@@ -184,6 +184,22 @@ async fn the_callbacks_that_a_crowds_work_waits_for_are_never_refused() {
 #[tokio::test]
 async fn a_crowd_whose_work_goes_through_a_service_is_kept_at_the_door() {
     crowd_of_orders("clerk").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_is_kept_at_the_door_while_its_objects_process_loads() {
+    let pauses = Pauses::default();
+    let fleet = Fleet::start_with(1, vec![pauses.of(Launch::default())]).await;
+    let app = fleet.deploy(Script::new("shop", SHOP).object("LEDGER", "Ledger")).await;
+    app.get_when_served("/api/state").await;
+    let loading = pauses.hold("process-loading");
+    call(&app, "/api/order").await;
+    loading.reached().await;
+    let mut confirmed = 1;
+    while app.get("/api/order").await.status == 200 {
+        confirmed += 1;
+        assert!(confirmed < 150, "the calls of {confirmed} orders wait for a process that has yet to load");
+    }
 }
 
 #[tokio::test]
