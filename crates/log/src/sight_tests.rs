@@ -37,6 +37,14 @@ struct Address {
     /// What a listing takes besides.
     listing_ms: AtomicU64,
     lists_nothing: AtomicBool,
+    /// What befalls the next puts of slots, the last first.
+    mishaps: Mutex<Vec<Mishap>>,
+}
+
+enum Mishap {
+    Late(Duration),
+    /// A proxy sends it twice, and passes on the second answer.
+    Repeated,
 }
 
 impl Address {
@@ -109,6 +117,12 @@ impl Store for Address {
         self.ask(0, |store| store.put(key, content)).await
     }
     async fn create(&self, key: &str, content: Bytes) -> Result<(), BucketError> {
+        let mishap = self.mishaps.lock().pop();
+        match mishap {
+            Some(Mishap::Late(delay)) => sleep(delay).await,
+            Some(Mishap::Repeated) => _ = self.ask(0, |store| store.create(key, content.clone())).await,
+            None => {}
+        }
         self.ask(0, |store| store.create(key, content)).await
     }
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, BucketError> {
@@ -210,6 +224,20 @@ async fn no_visit_of_an_empty_store_or_a_young_copy_takes_a_confirmed_slot() {
         writer.saved(Slot(writer.next_slot().0 - 1)).await.unwrap();
         address.assert_has_all_that_is_saved(&writer, (from, length, is_copy)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_put_whose_copy_landed_and_was_refused_proves_no_store() {
+    let address = Address::new(20).await;
+    let writer = address.writer("log").await;
+    *address.mishaps.lock() = vec![Mishap::Repeated, Mishap::Late(millis(950))];
+    let took = save(&writer).await;
+    assert!(took < millis(950), "the late put was waited for");
+    address.swap(0..u64::MAX);
+    sleep(millis(1000) - took).await;
+    assert_eq!(address.wrong.list("log").await.unwrap().len(), 1);
+    let saved = timeout(millis(5000), save(&writer)).await;
+    assert!(saved.is_err(), "it confirmed a slot in an empty store");
 }
 
 #[tokio::test(start_paused = true)]

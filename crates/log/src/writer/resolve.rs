@@ -32,6 +32,22 @@ const HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 4.0, 8.0];
 /// A store that has just been quick can bear two more attempts in that time.
 const QUICK_HEDGE_WAITS: &[f64] = &[1.0, 1.0, 1.0, 0.3, 0.3, 4.0, 8.0];
 
+/// What has become of one slot's puts.
+#[derive(Default)]
+struct Puts {
+    unrefused: u32,
+    is_accepted: bool,
+    /// The slot was found before any put was accepted. A proxy may have landed the refused one by repeating it, and
+    /// the other may then land in any store.
+    may_be_astray: bool,
+}
+
+impl Puts {
+    fn reach_one_store(&self) -> bool {
+        self.unrefused == 1 && !self.may_be_astray
+    }
+}
+
 /// Finds out whose the slot is, however long that takes.
 pub(super) async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: Bytes) -> Option<()> {
     let (env, key, first_sent) = (&log.env, log.key(slot), log.env.now());
@@ -39,19 +55,18 @@ pub(super) async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: B
     let patience = HEDGE_AFTER + transfer;
     let movement = leasehold_bucket::Progress::new(env);
     writer.upgrade()?.state.lock().prefix.undecided(slot)?.movement = Some(movement.clone());
-    // A put that was refused has left the slot in no store.
-    let unrefused = watch::Sender::new(0_u32);
+    let puts = watch::Sender::new(Puts::default());
     let send = || {
-        unrefused.send_modify(|puts| *puts += 1);
+        puts.send_modify(|puts| puts.unrefused += 1);
         let is_alone = writer.upgrade().is_some_and(|shared| shared.note_put(slot));
-        let (log, key, bytes, writer, unrefused) = (&log, &key, &bytes, &writer, &unrefused);
+        let (log, key, bytes, writer, puts) = (&log, &key, &bytes, &writer, &puts);
         movement.watch(async move {
             let (began, own) = (env.now(), leasehold_bucket::Progress::new(env));
             let (told, answered_at) = (writer.clone(), Arc::new(Mutex::new(None)));
             let noted = answered_at.clone();
             let tell = move || *noted.lock() = told.upgrade().and_then(|shared| shared.note_answer(slot));
             let proof = lookout::prove(writer.clone(), slot, began).map(|is_seen| is_seen == Some(true));
-            let attempt = attempt(log, key, bytes, proof.boxed(), unrefused);
+            let attempt = attempt(log, key, bytes, proof.boxed(), puts);
             let ahead = lookout::list_ahead(writer, slot).then(|_| std::future::pending());
             let answer = tokio::select! {
                 biased;
@@ -91,7 +106,7 @@ pub(super) async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: B
         };
         let answer = match answer {
             Ok(Ok(Verdict::Ours)) => {
-                let was_sent_once = *unrefused.borrow() == 1;
+                let was_sent_once = puts.borrow().reach_one_store();
                 let (landmark, content) = (log.landmark(slot, &bytes), bytes.clone());
                 let landed = LandedSlot { landmark, content, first_sent, was_sent_once };
                 let mut confirmed = pin!(log.bucket.confirm(landed));
@@ -162,7 +177,7 @@ pub(super) async fn resolve(log: Log, writer: Weak<Shared>, slot: Slot, bytes: B
     };
     // On a slow store every put gets a copy, and there would be no landmark.
     let once_refused = async {
-        if verdict == Verdict::Ours && unrefused.subscribe().wait_for(|puts| *puts == 1).await.is_ok() {
+        if verdict == Verdict::Ours && puts.subscribe().wait_for(Puts::reach_one_store).await.is_ok() {
             let saved = Neighbour::new((slot, bytes.len() as u64), first_sent, env.now());
             writer.upgrade()?.state.lock().sight.note_sent_once(saved);
         }
@@ -178,17 +193,21 @@ async fn attempt(
     key: &str,
     bytes: &Bytes,
     proof: BoxFuture<'static, bool>,
-    unrefused: &watch::Sender<u32>,
+    puts: &watch::Sender<Puts>,
 ) -> Result<Verdict, BucketError> {
     if flaw("plain-puts") {
         return log.bucket.put(key, bytes.clone()).await.map(|()| Verdict::Ours);
     }
     match with_proof(proof, log.bucket.create(key, bytes.clone())).await {
-        Ok(()) => Ok(Verdict::Ours),
+        Ok(()) => {
+            puts.send_modify(|puts| puts.is_accepted = true);
+            Ok(Verdict::Ours)
+        }
         Err(BucketError::Exists) if flaw("412-as-success") => Ok(Verdict::Ours),
         Err(BucketError::Exists) => {
-            unrefused.send_modify(|puts| *puts -= 1);
+            puts.send_modify(|puts| puts.unrefused -= 1);
             let stored = after_refusal(log.bucket.get(key)).await?;
+            puts.send_modify(|puts| puts.may_be_astray |= !puts.is_accepted);
             Ok(if stored == bytes { Verdict::Ours } else { Verdict::Taken })
         }
         Err(error) => Err(error),
