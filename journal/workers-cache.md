@@ -132,12 +132,13 @@ The first four are mended, and the last is a [known issue](../docs/known-issues.
 
 ## What a second model tester found
 
-All three were between two caches, one before the default export and one before an entrypoint that it calls.
+All four were between two caches, one before the default export and one before an entrypoint that it calls.
 
 | Fault | Cause | Mend |
 | --- | --- | --- |
 | A plain `GET` got an empty 304 | The node's answer replaced the handler's only under two labels, and an answer that can't be kept has a third | It replaces every 304 |
 | After `invalidate`, the outer cache kept the inner's stale answer for all of `max-age` | Nothing in that answer said that it was stale | A carried header does, and the copy is born invalidated |
+| An answer with `max-age=1` was served 1.7 s old | `Age` is rounded down | A carried header has microseconds |
 | A purged answer stayed a hit, if the inner cache was on a node whose recall was 0.4 s late | The outer node heard of the purge first, refilled from the inner's old entry, and stamped that as after the purge | The register answers a question only once the purges before it have ended every loan |
 
 For the last we could have carried the inner entry's stamp outward, but a caller need not pass headers on. Or fills could have been stamped with the last purge that had returned, which leaves nothing cached until the next renewal.

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::Duration,
 };
 
 use futures::future::join_all;
@@ -517,6 +518,21 @@ async fn a_callers_copy_of_an_invalidated_answer_is_stale_too() {
     let stale = eventually("a stale answer stands in for an error", stands_in).await;
     assert!(!stale.headers.keys().any(|name| name.as_str().starts_with("leasehold")));
     assert_ne!(read(STOCK).await.ok().text(), stale.text());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_callers_copy_is_as_old_as_the_answer_that_it_was_made_from() {
+    let (_fleet, app) = start(1).await;
+    let how = json!({ "to": "Inner", "cf": { "cacheKey": "one" } });
+    let read = async |path| {
+        pass_on(&app, path, how.clone(), &[("give-cache-control", "max-age=1")]).await.ok().text()
+    };
+    let first = read("/a").await;
+    let answered = tokio::time::Instant::now();
+    tokio::time::sleep_until(answered + Duration::from_millis(600)).await;
+    read("/b").await;
+    tokio::time::sleep_until(answered + Duration::from_secs(1)).await;
+    assert_ne!(read("/b").await, first);
 }
 
 /// Each node in turn keeps its loan to the end, while the others are told at once. The objects call from their own nodes.

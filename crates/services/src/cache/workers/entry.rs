@@ -27,6 +27,8 @@ const CARRIED_TAGS: &str = "leasehold-cache-tag";
 const CARRIED_CONTROL: &str = "leasehold-cache-control";
 /// Marks the answer of an invalidated entry, so that a copy further out is no fresher.
 const CARRIED_INVALIDATED: &str = "leasehold-cache-invalidated";
+/// `Age` in microseconds. Whole seconds would give a copy further out up to a second more.
+pub(super) const CARRIED_AGE: &str = "leasehold-cache-age";
 /// Frameworks take these for the request's true method or URL, and the last two choose its version.
 const KEYED_HEADERS: [&str; 11] = [
     "forwarded",
@@ -42,8 +44,8 @@ const KEYED_HEADERS: [&str; 11] = [
     leasehold_runtime::VERSION_HEADERS[1],
 ];
 /// They belong to one connection, one moment or one client.
-const UNKEPT_HEADERS: [&str; 6] =
-    ["connection", "keep-alive", "transfer-encoding", "content-length", "age", "set-cookie"];
+const UNKEPT_HEADERS: [&str; 7] =
+    ["connection", "keep-alive", "transfer-encoding", "content-length", "age", CARRIED_AGE, "set-cookie"];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Slot {
@@ -113,6 +115,7 @@ pub(super) fn drop_carried(response: &mut HeaderMap) {
     response.remove(CARRIED_TAGS);
     response.remove(CARRIED_CONTROL);
     response.remove(CARRIED_INVALIDATED);
+    response.remove(CARRIED_AGE);
 }
 
 fn rename(headers: &mut HeaderMap, from: &str, to: &'static str) {
@@ -293,9 +296,10 @@ impl Entry {
     pub fn answer(&self, method: &Method, request: &HeaderMap, now: Micros) -> Response {
         let (mut status, mut headers, mut body) = (self.status(), HeaderMap::new(), self.body.clone());
         // For these, and those that ingress adds.
-        headers.reserve(self.headers.len() + 4);
+        headers.reserve(self.headers.len() + 5);
         headers.extend(self.headers.iter().map(|(name, value)| (name.clone(), value.clone())));
         headers.insert(AGE, (self.age(now).max(0) / 1_000_000).into());
+        headers.insert(CARRIED_AGE, self.age(now).max(0).into());
         if self.checked.lock().is_invalidated {
             headers.insert(CARRIED_INVALIDATED, HeaderValue::from_static("yes"));
         }

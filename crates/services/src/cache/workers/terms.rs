@@ -80,8 +80,10 @@ impl Terms {
             None => usual_seconds(status)? * SECOND,
         };
         let may_be_stale = !directives.has_any(&["s-maxage", "must-revalidate", "proxy-revalidate"]);
+        let exact_age = header(response, super::entry::CARRIED_AGE).and_then(|it| it.parse::<u64>().ok());
+        let exact_age = exact_age.map_or(0, |age| age.min(u64::from(u32::MAX) * SECOND as u64) as Micros);
         let mut terms = Self {
-            born_aged: header(response, "age").map_or(0, seconds),
+            born_aged: header(response, "age").map_or(0, seconds).max(exact_age),
             fresh,
             while_updating: stated("stale-while-revalidate").filter(|_| may_be_stale).unwrap_or(0),
             on_error: 0,
