@@ -31,6 +31,7 @@ fn batch() -> Batch {
         release: "0.1.0".into(),
         reads: Format::V0_3,
         knows_scribes: false,
+        follows: false,
         standing: Standing::Serving,
     };
     let tenant = Tenant::new(TenantId([2; 16]), "shop", GroupId(0));

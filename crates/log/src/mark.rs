@@ -21,7 +21,7 @@ use crate::{Log, entry::HEADER_BYTES, hedged};
 pub(crate) const SEALED: &str = "-sealed";
 const PUT_LIMITS: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 /// These break the first fence, which the simulation could not show while the second one held.
-const FENCE_FLAWS: [&str; 10] = [
+const FENCE_FLAWS: [&str; 11] = [
     "no-second-mark",
     "no-seal",
     "plain-puts",
@@ -31,6 +31,7 @@ const FENCE_FLAWS: [&str; 10] = [
     "seal-collected",
     "earlier-put",
     "scribes-unsealed",
+    "ended-stream-answers",
     // No flaw: it shows that the first fence is enough on a store that honours conditions.
     "first-fence-alone",
 ];

@@ -7,6 +7,7 @@
 mod catch_up;
 mod demand;
 mod follow;
+mod followers;
 mod homes;
 mod life;
 mod link;
@@ -44,7 +45,7 @@ use leasehold_control::{
 use leasehold_model::{
     Address, Env, Format, GroupId, Incarnation, Jurisdiction, Task, Transport, catalog::Catalog,
 };
-use leasehold_storage::Storage;
+use leasehold_storage::{Disk, Follower, Storage};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -72,6 +73,12 @@ pub struct NodeConfig {
     /// `None` is the control bucket.
     pub log_bucket: Option<BucketUrl>,
     pub storage: leasehold_storage::Options,
+    /// Whether it confirms writes from two other nodes' disks, and lends its own. That takes the store's time out of a
+    /// write. It is off because a failover then needs those disks, which gives up three promises. Turn it on where puts
+    /// take tens of milliseconds. See journal/followers.md.
+    pub follows: bool,
+    /// Needed if it follows, or an earlier process did.
+    pub journal: Option<Arc<dyn Disk>>,
     /// The highest format that it reads. Only tests lower it.
     pub reads: Format,
 }
@@ -87,6 +94,8 @@ impl NodeConfig {
             jurisdictions: Vec::new(),
             log_bucket: None,
             storage: leasehold_storage::Options::default(),
+            follows: false,
+            journal: None,
             reads: Format::NEWEST,
         }
     }
@@ -143,6 +152,7 @@ struct Shared {
     peers: Peers,
     /// What the storage was last told of scribes.
     advised: Mutex<Option<ScribeReport>>,
+    follower: Option<Arc<Follower>>,
     /// By the leader's last grant.
     lagging_peers: watch::Sender<Vec<Incarnation>>,
     unreachable_peers: watch::Sender<Vec<Incarnation>>,
@@ -167,7 +177,10 @@ impl Member {
 
     /// Its map and catalog are empty until it has [joined](Self::join).
     pub fn new(env: Env, buckets: Buckets, transport: Arc<dyn Transport>, config: NodeConfig) -> Self {
+        let follow =
+            |disk| Follower::new(env.clone(), buckets.clone(), config.log_bucket.clone(), disk).into();
         let shared = Arc::new(Shared {
+            follower: config.journal.clone().map(follow),
             link: Link::new(env.clone(), buckets.control().clone(), transport.clone()),
             env,
             buckets,
@@ -214,6 +227,9 @@ impl Member {
             env.task(peers::run(shared.clone())),
             env.task(scribes::run(shared.clone(), shared.transport.clone())),
         ]);
+        tasks.extend(
+            shared.follower.clone().map(|follower| env.task(followers::run(shared.clone(), follower))),
+        );
     }
 
     /// Says that the node can't serve its shards any more, so that releases wait for nothing optional.
@@ -334,17 +350,26 @@ impl Member {
     pub async fn drain(&self) -> Result<(), Unavailable> {
         let shared = &self.shared;
         shared.wish.send_replace(Intent::Drain);
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
             () = until(&shared.has_left, |left| *left) => Ok(()),
             () = shared.link.lost_for(3 * SUSPICION) => Err(Unavailable),
+        };
+        if let Some(follower) = &shared.follower
+            && shared.env.timeout(3 * SUSPICION, follower.leave()).await.is_err()
+        {
+            tracing::warn!("other nodes' last writes are still in this node's journal; keep its data folder");
         }
+        outcome
     }
 
     /// Answers a control message from a peer.
     pub async fn handle(&self, message: Bytes) -> Bytes {
         if let Some(answer) = self.shared.answer_for_scribes(&message).await {
             return answer;
+        }
+        if Follower::is_for_follower(&message) {
+            return self.shared.answer_as_follower(message).await.unwrap_or_default();
         }
         if Storage::is_from_stragglers(&message) {
             let Some((_, storage)) = self.incarnation() else { return Bytes::new() };

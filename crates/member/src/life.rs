@@ -134,6 +134,7 @@ async fn join(shared: &Shared, bucket: &Bucket) -> Option<Incarnation> {
         release: env!("CARGO_PKG_VERSION").to_owned(),
         reads: config.reads,
         knows_scribes: true,
+        follows: config.follows,
         standing: Standing::Serving,
     };
     let term = link.term();

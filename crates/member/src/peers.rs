@@ -261,6 +261,7 @@ mod tests {
                 release: String::new(),
                 reads: leasehold_model::Format::NEWEST,
                 knows_scribes: true,
+                follows: false,
                 standing: Standing::Serving,
             };
             map.nodes.insert(node.incarnation, node.into());

@@ -12,7 +12,7 @@ use leasehold_control::{
 use leasehold_model::{Address, Format, Incarnation, Transport, record::Record};
 use leasehold_storage::Storage;
 
-use super::Shared;
+use super::{Shared, followers::followers_for};
 
 /// The most owners that share a pair of scribes. A pair costs 200 puts a second, which one more node
 /// than this spreads over 32 each.
@@ -22,7 +22,7 @@ const CANDIDATES: usize = 5;
 
 /// The nodes that may hold each other's commits: they are near, write to one bucket, and are in
 /// the same jurisdictions.
-fn neighbours<'a>(map: &'a Map, of: &'a Node) -> impl Iterator<Item = &'a Arc<Node>> {
+pub(super) fn neighbours<'a>(map: &'a Map, of: &'a Node) -> impl Iterator<Item = &'a Arc<Node>> {
     let areas = |node: &'a Node| BTreeSet::from_iter(&node.jurisdictions);
     map.nodes.values().filter(move |node| {
         node.region == of.region && node.log_bucket == of.log_bucket && areas(node) == areas(of)
@@ -64,6 +64,9 @@ pub(super) async fn run(shared: Arc<Shared>, transport: Arc<dyn Transport>) {
         let (map, Some((node, storage))) = (&view.map, view.local.clone()) else { continue };
         let me = &map.nodes[&node];
         storage.allow_format(map.format());
+        if shared.config.follows && map.format() >= Format::V0_6 {
+            storage.advise_followers(followers_for(map, me));
+        }
         if map.format() >= Format::V0_3 {
             let nodes = map.nodes.keys().copied().collect();
             storage.advise(transport.clone(), scribes_for(map, me, fewest_nodes, &lagging), nodes);

@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 
 use crate::{
+    follower::format::{Deposit, Entry},
     format::{
         AlarmBlock, Assigned, Bequest, Checkpoint, Descent, Framed, IndexBlock, Manifest, Patch, Segment,
         Sheet, frame,
@@ -36,6 +37,8 @@ pub fn formats(input: &[u8]) {
     read::<Segment>(input);
     read::<SharedSlot>(input);
     read::<Released>(input);
+    read::<Entry>(input);
+    read::<Deposit>(input);
     if let Some(bundle) = read::<Bundle>(input) {
         drop(Bundle::open(&bundle.to_frame()));
     }

@@ -6,11 +6,13 @@
 //! | `format` | The stored bytes |
 //! | `packs` | Reading, merging and writing packs |
 //! | `node` | A live incarnation: [`Storage`], [`OpenObject`] and the [`Gate`] |
+//! | `follower` | A process that confirms others' batches from its disk, if that is turned on |
 //! | `recovery` | What others do with its files: [`settle`], adoption and [`sweep`] |
 
 mod change;
 mod checksum;
 mod error;
+mod follower;
 mod format;
 #[doc(hidden)]
 pub mod fuzz;
@@ -25,6 +27,7 @@ mod times;
 
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
+pub use follower::{Disk, Follower};
 pub use format::{Descent, MAX_FILE_BYTES, PAGE_BYTES, STATE_PREFIX, TermId};
 pub use holdings::Remains;
 pub use node::{

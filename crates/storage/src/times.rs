@@ -40,6 +40,16 @@ pub const TIDY_AFTER: Duration = Duration::from_secs(1);
 /// A trim costs requests, so a shared log gets one no more often than a node folds.
 pub const TRIM_EVERY: Duration = Duration::from_secs(4);
 
+// Followers
+
+/// An owner leaves its followers after [`LINGER`], so a stream that is silent for this long is of no more use to it.
+pub const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+/// How long the last follower is waited for, if another's vote comes from its disk. With the lease and the fold, it fits
+/// the 15 s for which objects may stall.
+pub const LAST_VOTE_PATIENCE: Duration = Duration::from_secs(5);
+/// Followers confirm nothing more once a segment has been failing for this long, which bounds what only disks hold.
+pub const FAILING_BEHIND_FOLLOWERS: Duration = Duration::from_secs(4);
+
 // Alarms
 
 /// Each pause is an eighth longer than the last, so an alarm outwaits a fault by about an eighth of its length.

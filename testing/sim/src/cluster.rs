@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use crate::{
     CutKind, ProcessId, Side, Sim, Weather,
     dice::{Dice, Stream},
+    followers::Journals,
     gauge::Gauge,
     history::History,
     host::{Answer, Call, Failed, Host, Outcome},
@@ -50,6 +51,7 @@ pub struct Shape {
     /// The stores have Amazon's addresses, so a put needs no look after it. They are simulated all the same.
     pub is_on_amazon: bool,
     pub storage: Options,
+    pub has_followers: bool,
     /// The processes that it starts with read only the last release's format.
     pub starts_old: bool,
     pub snapshot_slots: u64,
@@ -71,6 +73,7 @@ impl Default for Shape {
             weather: Weather { latency_ms: 15..25, mishaps: 0 },
             is_on_amazon: false,
             storage: Options::default(),
+            has_followers: false,
             starts_old: false,
             snapshot_slots,
             sweep_every,
@@ -109,6 +112,7 @@ pub struct Cluster {
     disks: Mutex<BTreeMap<usize, Buckets>>,
     /// By default each node starts on an empty one.
     pub keeps_disks: Mutex<bool>,
+    pub(crate) journals: Mutex<Journals>,
 }
 
 impl Cluster {
@@ -142,6 +146,7 @@ impl Cluster {
             gauges: Mutex::default(),
             disks: Mutex::default(),
             keeps_disks: Mutex::default(),
+            journals: Mutex::default(),
             reads: Mutex::new(if shape.starts_old { Format::V0_3 } else { Format::NEWEST }),
             network,
             shape,
@@ -162,7 +167,15 @@ impl Cluster {
         (0..self.shape.coordinators)
             .filter(|seat| !coordinators.contains(seat))
             .for_each(|seat| self.start_coordinator(seat));
-        (0..self.shape.nodes).filter(|seat| !nodes.contains(seat)).for_each(|seat| self.start_node(seat));
+        let added = self.seats_with_journals().into_iter().filter(|seat| *seat >= self.shape.nodes);
+        (0..self.shape.nodes)
+            .chain(added)
+            .filter(|seat| !nodes.contains(seat))
+            .for_each(|seat| self.start_node(seat));
+    }
+
+    pub(crate) fn seat_of(&self, process: ProcessId) -> usize {
+        self.processes.lock()[&process].seat
     }
 
     fn bucket_url(&self, region: usize) -> BucketUrl {
@@ -212,7 +225,10 @@ impl Cluster {
     pub fn start_node(self: &Arc<Self>, seat: usize) {
         let (process, machine, buckets) = self.boot(Side::Nodes, seat);
         let (env, region) = (Env::new(machine.clone()), seat % self.shape.regions);
+        let disk = self.shape.has_followers.then(|| self.mount(seat, process));
         let config = NodeConfig {
+            follows: disk.as_ref().is_some_and(|(_, follows)| *follows),
+            journal: disk.map(|(disk, _)| disk as _),
             region: format!("region{region}"),
             log_bucket: (region > 0).then(|| self.bucket_url(region)),
             storage: self.shape.storage.clone(),

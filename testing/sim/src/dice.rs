@@ -26,6 +26,7 @@ pub(crate) enum Stream {
     Product(ProcessId),
     /// What a node's objects do.
     Objects(ProcessId),
+    Disk(ProcessId),
 }
 
 impl Stream {
@@ -38,6 +39,7 @@ impl Stream {
             Self::Store(process, store) => [4, process.0, store.0],
             Self::Product(process) => [5, process.0, 0],
             Self::Objects(node) => [6, node.0, 0],
+            Self::Disk(node) => [7, node.0, 0],
         };
         name.into_iter().fold(Dice::new(seed), |dice, part| Dice::new(dice.next() ^ part as u64))
     }

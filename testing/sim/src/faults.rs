@@ -245,7 +245,8 @@ pub(crate) fn set_trap(cluster: &Cluster, dice: &Dice, wanted: bool, step: Step,
 pub async fn torment(cluster: &Arc<Cluster>, kinds: &[Fault], until: Duration) -> u64 {
     let sim = &cluster.sim;
     let longest_gap = sim.dice.pick(&[2000, 6000, 12_000]);
-    let has_scribes = cluster.shape.storage.scribes_from <= cluster.shape.nodes;
+    let has_scribes =
+        cluster.shape.storage.scribes_from <= cluster.shape.nodes || cluster.shape.has_followers;
     let mut count = 0;
     while sim.now() < until {
         let is_aimed = has_scribes && sim.dice.per_mille(500);

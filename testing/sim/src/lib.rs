@@ -12,15 +12,18 @@
 //! | `clients`, `history` | Callers, and the check of all that they are told |
 //! | `faults`, `scribes`, `seeded` | Bad luck, and the run: safety throughout, then convergence |
 //! | `scenes`, `moves` | In runs of their own: bad luck that chance would seldom put together |
+//! | `disk`, `followers` | In runs of their own: followers' disks, which lose power, go back in time or stay away |
 //! | `wound_back` | In runs of its own: an operator who puts back an old copy of the control files |
 //! | `handover` | In runs of its own: one workerd, as its objects leave it |
 
 mod clients;
 mod cluster;
 mod dice;
+mod disk;
 mod effort;
 mod executor;
 mod faults;
+mod followers;
 mod gauge;
 mod handover;
 mod history;
@@ -50,7 +53,7 @@ pub use swaps::StandIn;
 pub use wound_back::run_wound_back;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 60] = [
+pub const FLAWS: [(&str, &str); 69] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -108,6 +111,15 @@ pub const FLAWS: [(&str, &str); 60] = [
     ("early-retirement", "a scribe empties a sealed log that an owner still needs"),
     ("sweep-asks-nobody", "the sweep deletes a dead scribe's log that a roster names"),
     ("fold-mid-segment", "a fold ends in the middle of a segment"),
+    ("follower-answers-early", "a follower answers before the batch is on its disk"),
+    ("one-follower-confirms", "one follower's answer confirms a batch"),
+    ("ended-stream-answers", "a follower goes on answering for a stream that it has deposited"),
+    ("stream-dropped", "a follower drops a stream that has ended, with no deposit"),
+    ("one-vote-too-few", "one deposit of three is taken for all that was confirmed"),
+    ("silent-follower-is-empty", "a follower that makes no deposit is taken to have had nothing"),
+    ("old-disk-votes", "a deposit counts though it ends before what the roster noted"),
+    ("damaged-journal-votes", "a deposit counts though entries are missing from its journal"),
+    ("last-vote-unawaited", "deposits from disks are believed at once, without the last follower's"),
     ("early-format", "the cluster's format rises while a node can't read it"),
     ("no-look", "whatever answers at a bucket's address is believed"),
     (

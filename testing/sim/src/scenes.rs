@@ -8,8 +8,8 @@ use leasehold_storage::Options;
 use crate::{
     Clients, Cluster, CutKind, Lie, Report, Shape, Side, Sim, Violation,
     faults::LONGEST,
-    moves,
-    seeded::{converge, run_seed_with_moves},
+    followers, moves,
+    seeded::{converge, run_seed_with_followers, run_seed_with_moves},
 };
 
 /// Long enough for a failover.
@@ -47,6 +47,18 @@ pub enum Scene {
     StragglersWithoutStore,
     /// A seed's own shape and faults, while owners keep draining
     MovesAmongFaults,
+    /// A seed's own faults, with followers. Some nodes restart without them, and one disk keeps nothing
+    FollowersAmongFaults,
+    /// Every process loses power, and the followers come back in any order
+    PowerLoss,
+    /// An owner dies while some followers are behind, and those that are ahead are slow to return
+    BestCopyLate,
+    /// An owner's followers come back with old, empty or damaged disks, and much later with the true ones
+    SpoiledDisks,
+    /// A follower's disk goes back by less than a second, and only a late follower has what it lost
+    DiskBarelyOld,
+    /// An owner loses all but its followers, the store last, and writes on
+    OnlyFollowersLeft,
 }
 
 impl Scene {
@@ -70,16 +82,25 @@ impl Scene {
             "straggler-hears" | "straggler-joins-hearsay" => Some(Self::StragglersWithoutStore),
             "settlement-forgets-list" | "checkpoint-forgets-list" => Some(Self::HeirDies),
             "list-outlives-seal" => Some(Self::DroppedUnheard),
+            "follower-answers-early" => Some(Self::PowerLoss),
+            "one-follower-confirms" | "one-vote-too-few" | "silent-follower-is-empty" | "stream-dropped" => {
+                Some(Self::BestCopyLate)
+            }
+            "old-disk-votes" | "damaged-journal-votes" => Some(Self::SpoiledDisks),
+            "last-vote-unawaited" => Some(Self::DiskBarelyOld),
+            "ended-stream-answers" => Some(Self::OnlyFollowersLeft),
             _ => None,
         }
     }
 
     pub fn run(self, seed: u64) -> Result<Report, Violation> {
-        if matches!(self, Self::MovesAmongFaults) {
-            return run_seed_with_moves(seed);
+        match self {
+            Self::MovesAmongFaults => return run_seed_with_moves(seed),
+            Self::FollowersAmongFaults => return run_seed_with_followers(seed),
+            _ => {}
         }
         Sim::run(seed, async move |sim: Sim| {
-            let cluster = Cluster::start(sim.clone(), self.shape()).await;
+            let cluster = Cluster::start(sim.clone(), self.shape(seed)).await;
             // An unsaved write would hold the island's reads up, so there the writes begin later.
             let writes = match self {
                 Self::LeaderOnIsland => 0,
@@ -102,7 +123,7 @@ impl Scene {
         })
     }
 
-    fn shape(self) -> Shape {
+    fn shape(self, seed: u64) -> Shape {
         let usual = Shape { objects: 2, ..Shape::default() };
         let storage = Options { scribes_from: 2, scribes_from_rate: 0, ..Options::default() };
         match self {
@@ -113,6 +134,10 @@ impl Scene {
             Self::StrayDenials | Self::LeaderOnIsland | Self::SealOverwritten | Self::MovesAmongFaults => {
                 usual
             }
+            Self::FollowersAmongFaults | Self::PowerLoss | Self::BestCopyLate | Self::SpoiledDisks => {
+                Shape { nodes: 3 + seed as usize % 3, has_followers: true, ..usual }
+            }
+            Self::DiskBarelyOld | Self::OnlyFollowersLeft => Shape { nodes: 6, has_followers: true, ..usual },
             Self::SharedLogsSealed | Self::OnlyScribesLeft => {
                 Shape { nodes: 6, objects: 12, storage, ..usual }
             }
@@ -139,7 +164,12 @@ impl Scene {
             others
         };
         match self {
-            Self::MovesAmongFaults => {}
+            Self::MovesAmongFaults | Self::FollowersAmongFaults => {}
+            Self::PowerLoss => followers::lose_power(cluster).await,
+            Self::BestCopyLate => followers::lose_the_best_copy(cluster).await,
+            Self::SpoiledDisks => followers::spoil_disks(cluster).await,
+            Self::DiskBarelyOld => followers::turn_a_disk_back_a_moment(cluster).await,
+            Self::OnlyFollowersLeft => followers::leave_only_followers(cluster).await,
             Self::HeirDies => moves::heir_dies(cluster).await,
             Self::TwoMoves => moves::twice(cluster).await,
             Self::StruckMove => moves::under_blows(cluster).await,

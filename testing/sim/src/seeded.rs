@@ -1,6 +1,6 @@
 //! One seed's run. While faults strike, only safety is asked for. Once they stop, the cluster must
 //! mend itself. Last, every process is killed, and all that was confirmed must come back from the
-//! bucket alone.
+//! bucket alone, or with followers from that and their disks.
 
 use std::{sync::Arc, time::Duration};
 
@@ -49,12 +49,17 @@ impl Report {
 }
 
 pub fn run_seed(seed: u64) -> Result<Report, Violation> {
-    Sim::run(seed, move |sim| run(sim, seed % 4 == 3, false))
+    Sim::run(seed, move |sim| run(sim, seed % 4 == 3, false, false))
 }
 
 /// The same while nodes keep draining and joining, so that most faults meet stragglers.
 pub(crate) fn run_seed_with_moves(seed: u64) -> Result<Report, Violation> {
-    Sim::run(seed, move |sim| run(sim, true, true))
+    Sim::run(seed, move |sim| run(sim, true, true, false))
+}
+
+/// The same with followers, whose disks come back, but for one.
+pub(crate) fn run_seed_with_followers(seed: u64) -> Result<Report, Violation> {
+    Sim::run(seed, move |sim| run(sim, seed % 2 == 1, seed % 4 == 3, true))
 }
 
 pub(crate) fn draw_shape(sim: &Sim) -> Shape {
@@ -68,6 +73,7 @@ pub(crate) fn draw_shape(sim: &Sim) -> Shape {
         objects: dice.pick(&[2, 6, 12]),
         clocks_drift: true,
         is_on_amazon: false,
+        has_followers: false,
         dawdling: dice.pick(&[0, 0, 30, 200]),
         weather: Weather { latency_ms: dice.pick(&[1..4, 5..30, 20..120]), mishaps: dice.pick(&[0, 1, 5]) },
         storage: Options {
@@ -87,8 +93,11 @@ pub(crate) fn draw_shape(sim: &Sim) -> Shape {
     }
 }
 
-async fn run(sim: Sim, objects_call_each_other: bool, keeps_moving: bool) -> Report {
-    let (dice, shape) = (&sim.dice, draw_shape(&sim));
+async fn run(sim: Sim, objects_call_each_other: bool, keeps_moving: bool, has_followers: bool) -> Report {
+    let (dice, mut shape) = (&sim.dice, draw_shape(&sim));
+    if has_followers {
+        shape = Shape { has_followers, nodes: dice.pick(&[3, 4, 4, 5]) + 2 * (shape.regions - 1), ..shape };
+    }
     let kinds: Vec<_> = (0..dice.within(1..6)).map(|_| dice.pick(&Fault::ALL)).collect();
     tracing::info!(?shape, ?kinds, "drawn");
     let cluster =
@@ -98,6 +107,11 @@ async fn run(sim: Sim, objects_call_each_other: bool, keeps_moving: bool) -> Rep
         clients.spread_writes();
     }
     *cluster.keeps_disks.lock() = dice.per_mille(500);
+    if has_followers {
+        let mut journals = cluster.journals.lock();
+        journals.forgetful = dice.per_mille(500).then(|| (dice.within(0..3) as usize, Default::default()));
+        journals.turned_off = dice.pick(&[0, 0, 300]);
+    }
     upgrade::roll(&cluster).await;
     let (end, tenants) = (sim.now() + TORMENT, Arc::new(Mutex::new(vec![0])));
     sim.spawn(WORLD, deploy(cluster.clone(), dice.fork(), tenants.clone(), end));

@@ -34,6 +34,9 @@ pub struct Node {
     /// Always true. A leader of 0.3.0 refuses a node that doesn't say so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub knows_scribes: bool,
+    /// It uses followers, and is one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows: bool,
     pub standing: Standing,
 }
 

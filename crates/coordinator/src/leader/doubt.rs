@@ -302,6 +302,7 @@ impl Leader {
             release: String::new(),
             reads: self.state.map.format(),
             knows_scribes: true,
+            follows: false,
             standing: Standing::Expired,
         }
     }

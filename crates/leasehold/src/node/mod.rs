@@ -7,6 +7,7 @@ mod defects;
 mod disk;
 mod folder;
 mod heirs;
+mod journal;
 mod machines;
 mod old_code;
 mod ports;
@@ -260,6 +261,8 @@ async fn new_member(settings: &Arguments, process: &Process) -> anyhow::Result<M
     config.jurisdictions.clone_from(&settings.jurisdiction);
     config.log_bucket = log_bucket;
     config.storage.puts_per_second = settings.puts_per_second;
+    config.follows = settings.followers;
+    config.journal = journal::open(&settings.data, &process.buckets, settings.followers)?;
     Ok(Member::new(process.env.clone(), process.buckets.clone(), Arc::new(process.peers.clone()), config))
 }
 

@@ -34,7 +34,7 @@ pub struct Arguments {
     /// Serve the admin address over HTTPS
     #[arg(long, env = "LEASEHOLD_ADMIN_TLS")]
     pub admin_tls: bool,
-    /// Scratch space for running objects. Nothing in it is needed after a restart
+    /// Scratch space for running objects. Nothing in it is needed after a restart, except with --followers
     #[arg(long, env = "LEASEHOLD_DATA", value_name = "DIR", default_value = "/var/lib/leasehold")]
     pub data: PathBuf,
     /// The bucket for this node's log, such as one in its region [default: the control bucket]
@@ -44,6 +44,9 @@ pub struct Arguments {
     #[arg(long, env = "LEASEHOLD_PUTS_PER_SECOND", value_name = "N", value_parser = clap::value_parser!(u32).range(1..),
         default_value_t = leasehold_storage::Options::default().puts_per_second)]
     pub puts_per_second: u32,
+    /// Confirm writes from two other nodes' disks, a second ahead of the bucket. A failover then needs those disks
+    #[arg(long, env = "LEASEHOLD_FOLLOWERS")]
+    pub followers: bool,
     /// A legal area that this node and its log bucket are in: eu, us or fedramp; may be repeated
     #[arg(long, env = "LEASEHOLD_JURISDICTION", value_delimiter = ',', value_parser = jurisdiction)]
     pub jurisdiction: Vec<Jurisdiction>,

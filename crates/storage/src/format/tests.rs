@@ -150,7 +150,8 @@ fn the_files_of_scribes_are_still_read() {
 
     let (owner, frame) = (leasehold_model::Incarnation([7; 8]), bytes::Bytes::from("a batch"));
     let [first, last, next_batch] = [3, 4, 9].map(leasehold_model::Slot);
-    let roster = Roster { next_batch, logs: vec![(SharedLogId { scribe: owner, number: 2 }, last)] };
+    let logs = vec![(SharedLogId { scribe: owner, number: 2 }, last)];
+    let roster = Roster { next_batch, logs, saver: Saver::Scribe };
     let Segment { checkpoint, previous, .. } = segment();
     matches_golden("bundle.v1", Bundle { checkpoint, previous, roster, batches: vec![frame.clone()] });
     matches_golden("released.v1", Released(vec![(owner, next_batch)]));

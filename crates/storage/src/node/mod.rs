@@ -53,6 +53,7 @@ pub use grants::ShardLoad;
 pub use joint::{JointGate, Unsaved};
 pub use losses::Barred;
 pub use object::OpenObject;
+pub use ship::INLINE_BYTES;
 pub use sizes::{Size, Sizes};
 pub use storage::{Health, ObjectInfo, Options, Storage};
 pub use stragglers::{Heir, Owners};

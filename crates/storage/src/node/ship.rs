@@ -3,8 +3,8 @@
 //! A batch is sent as soon as something waits for it, and the log's window and the budget of puts allow. So a write
 //! on an idle node costs one round trip, and batches grow by themselves as the node gets busy or the store slows.
 //!
-//! With no scribes each batch is a segment of the node's own log. With scribes it goes to them, and
-//! the own log takes about a second's batches at a time.
+//! With no scribes each batch is a segment of the node's own log. With scribes or followers it goes to
+//! them, and the own log takes about a second's batches at a time.
 
 use std::{
     mem,
@@ -24,12 +24,12 @@ use super::{
     outbox::{BATCH_BYTES, Batch},
     scribes::{
         courier::{Errand, ScribeLog},
-        format::{Bundle, Parcel, Roster},
+        format::{Bundle, Parcel, Roster, Saver},
     },
 };
 use crate::{
     format::{Framed, Record, Segment, Touched},
-    times::{EMPTY_GAP, FALLBACK_GAP, UNLOGGED_FOR, UNWANTED_FOR},
+    times::{EMPTY_GAP, FAILING_BEHIND_FOLLOWERS, FALLBACK_GAP, UNLOGGED_FOR, UNWANTED_FOR},
 };
 
 /// A larger batch is encoded away from other tasks.
@@ -79,6 +79,10 @@ pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: 
     loop {
         let is_alone = shipper.roster.is_empty();
         let Ok(()) = (if is_alone { writer.unhindered().await } else { writer.room().await }) else { return };
+        if let Some(slot) = shipper.slot_far_behind() {
+            let Ok(()) = writer.saved(slot).await else { return };
+            continue;
+        }
         let (is_empty, gap) = (outbox.first_is_empty(), if is_alone { writer.gap() } else { Duration::ZERO });
         let due = match is_empty {
             Some(true) => Some(budget.next_put().max(last_sent + gap.max(EMPTY_GAP))),
@@ -111,6 +115,18 @@ pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: 
 }
 
 impl Shipper {
+    fn saver(&self) -> Saver {
+        self.roster.first().map(|shared| shared.saver).unwrap_or_default()
+    }
+
+    /// A slot that must be saved before followers are sent any more.
+    fn slot_far_behind(&self) -> Option<Slot> {
+        (self.saver() == Saver::Follower).then_some(())?;
+        let progress = *self.node.writer.progress().borrow();
+        (self.node.env.now() - progress.failing_since? >= FAILING_BEHIND_FOLLOWERS)
+            .then_some(progress.saved_through)
+    }
+
     fn cut_due(&self) -> Option<Tick> {
         let usual = self.unlogged.since? + UNLOGGED_FOR;
         Some(if self.node.outbox.is_falling_back() { usual.min(self.last_cut + FALLBACK_GAP) } else { usual })
@@ -156,9 +172,9 @@ impl Shipper {
         let mut slot = None;
         if is_due || is_urgent || !is_shared {
             let logs = self.roster.iter().map(|shared| (shared.log, Slot(shared.saved_slots.load(Relaxed))));
-            let roster = Roster { next_batch: number.next(), logs: logs.collect() };
+            let roster = Roster { next_batch: number.next(), logs: logs.collect(), saver: self.saver() };
             let (previous, batches) = (mem::take(&mut self.previous), mem::take(&mut self.unlogged.frames));
-            let encode = move || Bundle { checkpoint, previous, roster, batches }.to_frame();
+            let encode = move || Bundle { checkpoint, previous, roster, batches }.into_payload();
             let frame = if self.unlogged.bytes > INLINE_BYTES { env.offload(encode).await } else { encode() };
             slot = Some(self.cut(number, frame));
             self.old_roster = old.filter(|_| flaw("old-roster-counts"));

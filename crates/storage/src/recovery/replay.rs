@@ -1,9 +1,10 @@
 //! Works out an incarnation's holdings from its last checkpoint and the tail of its log, which goes on
-//! in the shared logs that its last segment names.
+//! in the shared logs or the streams that its last segment names.
 //!
 //! A segment that can't be read is never skipped in silence. The segment after it names the
 //! objects that it touched, and those are marked as lost. With no such witness, all are.
 
+mod followed;
 mod shared;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -20,7 +21,7 @@ use crate::{
     Fault,
     format::{Checkpoint, Epochs, FileId, Framed, Loss, PART_BYTES, Reach, STATE_PREFIX, Segment, Touched},
     holdings::Holdings,
-    node::scribes::format::{Bundle, Roster},
+    node::scribes::format::{Bundle, Roster, Saver},
 };
 
 const READS_IN_FLIGHT: usize = 128;
@@ -123,6 +124,9 @@ impl Home {
         let log = self.log.clone().reaching(reported);
         let (mut end, mut kept) = (log.current_end().await, Ok(Kept::default()));
         match self.roster(None, end).await {
+            Ok(Some(roster)) if roster.saver == Saver::Follower => {
+                kept = self.outwait_followers(&log, end).await.map(|(later, kept)| (end = later, kept).1);
+            }
             // Scribes drop a batch once the owner's log has it, so that log must be read after theirs.
             Ok(Some(roster)) if !roster.logs.is_empty() => {
                 kept = self.read_roster(&roster, false).await;
@@ -143,6 +147,9 @@ impl Home {
     ) -> Result<Holdings, Fault> {
         let tail = async {
             match self.roster(None, end).await? {
+                Some(roster) if roster.saver == Saver::Follower => {
+                    self.read_followers(&roster).await.map(|kept| (Some(roster), kept))
+                }
                 Some(roster) if !roster.logs.is_empty() => {
                     let kept = self.saved_kept(estate, &roster).await?;
                     Ok((Some(roster), self.with_returned_slots(kept).await?))
@@ -156,7 +163,7 @@ impl Home {
     /// Scribes drop a settled owner's batches, so a loss can be mended only from a copy of those.
     pub(super) async fn save_kept(&self, bucket: &Bucket, estate: &FileId, log: &SealedLog) {
         let copy = match self.roster(Some(log), log.end()).await {
-            Ok(None) => return,
+            Ok(None | Some(Roster { saver: Saver::Follower, .. })) => return,
             Ok(Some(roster)) => self.read_roster(&roster, true).await.map(|it| (Kept::PART, it.to_frame())),
             Err(_) => self.read_every_shared().await.map(|it| (KeptAnywhere::PART, it.to_frame())),
         };

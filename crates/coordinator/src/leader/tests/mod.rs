@@ -115,6 +115,7 @@ impl World {
             release: String::new(),
             reads: Format::NEWEST,
             knows_scribes: true,
+            follows: false,
             standing: Standing::Serving,
         }
     }

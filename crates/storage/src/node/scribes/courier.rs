@@ -1,7 +1,7 @@
-//! Carries an owner's batches to its scribes, all from one task, and counts their receipts.
+//! Carries an owner's batches to its scribes or followers, all from one task, and counts their receipts.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -13,41 +13,50 @@ use leasehold_model::{Address, Slot, flaw};
 use leasehold_timing::saves;
 use tokio::sync::mpsc;
 
-use super::format::{Delivery, Message, Parcel, Receipt, SharedLogId};
-use crate::{node::StorageNode, times::SILENCE};
+use super::format::{Delivery, Message, Parcel, Receipt, Saver, SharedLogId};
+use crate::{follower::format::ToFollower, node::StorageNode, times::SILENCE};
 
-/// Which batches are in the bucket, in places where a sealer will look.
+/// Which batches are saved, in places that a sealer will wait for.
 #[derive(Default)]
 pub struct Saved {
     /// Those below this one are in the saved prefix of the node's own log.
     pub logged: Slot,
-    /// Those below this one are there, or have a receipt.
+    /// Those below this one are there, or have enough receipts.
     pub through: Slot,
-    receipts: BTreeSet<Slot>,
+    /// How many more receipts each later batch needs, if it has any.
+    lacking: BTreeMap<Slot, usize>,
 }
 
 impl Saved {
     pub fn log(&mut self, through: Slot) {
         (self.logged, self.through) = (through, self.through.max(through));
-        self.receipts.retain(|batch| *batch >= through);
+        self.lacking.retain(|batch, _| *batch >= through);
         self.advance();
     }
 
-    fn count(&mut self, batch: Slot) -> bool {
-        batch >= self.through && self.receipts.insert(batch) && self.advance()
+    /// A batch is sent once to each member of one roster, so no two of its receipts are from the same.
+    fn count(&mut self, batch: Slot, saver: Saver) -> bool {
+        if batch >= self.through {
+            let needed = if flaw("one-follower-confirms") { 1 } else { saver.receipts_needed() };
+            let lacking = self.lacking.entry(batch).or_insert(needed);
+            *lacking = lacking.saturating_sub(1);
+        }
+        self.advance()
     }
 
     fn advance(&mut self) -> bool {
         let before = self.through;
-        while self.receipts.remove(&self.through) {
+        while self.lacking.get(&self.through) == Some(&0) {
+            self.lacking.remove(&self.through);
             self.through = self.through.next();
         }
         self.through > before
     }
 }
 
-/// One shared log, as an owner knows it.
+/// One shared log or stream, as an owner knows it.
 pub struct ScribeLog {
+    pub saver: Saver,
     pub log: SharedLogId,
     pub address: Address,
     pub saved_slots: AtomicU64,
@@ -60,9 +69,9 @@ pub struct ScribeLog {
 }
 
 impl ScribeLog {
-    pub fn new(log: SharedLogId, address: Address, saved: Slot) -> Arc<Self> {
+    pub fn new(saver: Saver, log: SharedLogId, address: Address, saved: Slot) -> Arc<Self> {
         let (sent, told, is_sealed, has_failed) = Default::default();
-        Arc::new(Self { log, address, saved_slots: saved.0.into(), sent, told, is_sealed, has_failed })
+        Arc::new(Self { saver, log, address, saved_slots: saved.0.into(), sent, told, is_sealed, has_failed })
     }
 }
 
@@ -73,6 +82,7 @@ impl StorageNode {
     /// Returns what the scribe was told of the owner's log, and its answer.
     pub(super) async fn deliver(
         &self,
+        saver: Saver,
         log: SharedLogId,
         address: &Address,
         batch: Option<Parcel>,
@@ -85,7 +95,11 @@ impl StorageNode {
         };
         let bytes = batch.as_ref().map_or(0, |batch| batch.frame.len());
         let needed_slots = self.backlog.borrow().needed_slots;
-        let message = Delivery { log, owner: self.incarnation, logged, needed_slots, batch }.encode(bytes);
+        let delivery = Delivery { log, owner: self.incarnation, logged, needed_slots, batch };
+        let message = match saver {
+            Saver::Scribe => delivery.encode(bytes),
+            Saver::Follower => ToFollower(delivery).encode(bytes),
+        };
         let limit = SILENCE + 4 * self.writer.typical_put();
         let answer = self.env.timeout(limit, transport.call(address, message)).await.ok()?.ok()?;
         Some((logged, Receipt::decode(answer).ok()?))
@@ -93,13 +107,13 @@ impl StorageNode {
 
     async fn run_errand(&self, (shared, batch): Errand) {
         let number = batch.as_ref().map(|batch| batch.number);
-        let trouble = match self.deliver(shared.log, &shared.address, batch).await {
+        let trouble = match self.deliver(shared.saver, shared.log, &shared.address, batch).await {
             Some((told, receipt)) => {
                 shared.told.fetch_max(told.0, Relaxed);
                 let is_kept = receipt.number == shared.log.number;
                 if let Some(batch) = number.filter(|_| is_kept || flaw("any-log-counts")) {
                     saves::receipt(self.incarnation, batch, &shared.address);
-                    self.saved.send_if_modified(|saved| saved.count(batch));
+                    self.saved.send_if_modified(|saved| saved.count(batch, shared.saver));
                 }
                 if is_kept {
                     shared.saved_slots.fetch_max(receipt.saved.0, Relaxed);

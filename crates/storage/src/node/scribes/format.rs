@@ -11,7 +11,7 @@ use crate::format::{Decoded, Framed, Segment, Touched, Wire, ensure, wire_struct
 pub const SHARED_PREFIX: &str = "shared/";
 pub const RELEASED: &str = "-released";
 
-/// A scribe starts its next log when one is sealed.
+/// A scribe starts its next log when one is sealed. A follower's stream is named in the same way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SharedLogId {
     pub scribe: Incarnation,
@@ -41,16 +41,45 @@ impl SharedLogId {
     }
 }
 
-/// The shared logs in which an owner's later batches count.
+/// What all the members of a roster are.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Saver {
+    #[default]
+    Scribe,
+    /// From format 5.
+    Follower,
+}
+
+impl Saver {
+    pub fn receipts_needed(self) -> usize {
+        match self {
+            Self::Scribe => 1,
+            Self::Follower => 2,
+        }
+    }
+}
+
+/// The shared logs or the streams in which an owner's later batches count.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Roster {
     /// The first batch that the owner's own log doesn't hold.
     pub next_batch: Slot,
-    /// Each with how far its scribe has said that it is saved.
+    /// Each with how far its scribe or its follower has said that it is saved.
     pub logs: Vec<(SharedLogId, Slot)>,
+    /// It is stored as the bundle's magic.
+    pub saver: Saver,
 }
 
-wire_struct!(Roster { next_batch, logs });
+impl Wire for Roster {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.next_batch.put(out);
+        self.logs.put(out);
+    }
+
+    fn take(input: &mut Bytes) -> Decoded<Self> {
+        Ok(Self { next_batch: Wire::take(input)?, logs: Wire::take(input)?, saver: Saver::Scribe })
+    }
+}
 
 /// What an owner that has scribes puts in its own log in place of a [`Segment`].
 #[derive(Clone, Debug, PartialEq)]
@@ -68,18 +97,36 @@ impl Framed for Bundle {
     const MAGIC: [u8; 3] = *b"LHR";
 }
 
+/// A bundle whose roster is of followers.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Followed(pub Bundle);
+
+wire_struct!(Followed { 0 });
+
+impl Framed for Followed {
+    const MAGIC: [u8; 3] = *b"LHy";
+}
+
 impl Bundle {
-    /// Reads either kind of payload from a node's own log.
-    pub fn open(frame: &[u8]) -> Decoded<(Segment, Option<Roster>)> {
-        if !frame.starts_with(&Self::MAGIC) {
-            return Ok((Segment::from_frame(frame)?, None));
+    pub fn into_payload(self) -> Bytes {
+        match self.roster.saver {
+            Saver::Scribe => self.to_frame(),
+            Saver::Follower => Followed(self).to_frame(),
         }
-        let Self { checkpoint, previous, roster, batches } = Self::from_frame(frame)?;
+    }
+
+    /// Reads any kind of payload from a node's own log.
+    pub fn open(frame: &[u8]) -> Decoded<(Segment, Option<Roster>)> {
+        let (Self { checkpoint, previous, roster, batches }, saver) = match frame.first_chunk() {
+            Some(&Self::MAGIC) => (Self::from_frame(frame)?, Saver::Scribe),
+            Some(&Followed::MAGIC) => (Followed::from_frame(frame)?.0, Saver::Follower),
+            _ => return Ok((Segment::from_frame(frame)?, None)),
+        };
         let mut records = Vec::new();
         for batch in batches {
             records.extend(Segment::from_frame(&batch)?.records);
         }
-        Ok((Segment { checkpoint, previous, records }, Some(roster)))
+        Ok((Segment { checkpoint, previous, records }, Some(Roster { saver, ..roster })))
     }
 }
 

@@ -17,21 +17,21 @@ use leasehold_model::{Slot, flaw};
 use crate::{
     Fault,
     format::{Framed, LogEnd, Segment, wire_struct},
-    node::scribes::format::{Released, Roster, SHARED_PREFIX, SharedLogId, SharedSlot},
+    node::scribes::format::{Released, Roster, SHARED_PREFIX, Saver, SharedLogId, SharedSlot},
     recovery::Home,
 };
 
 const READS_IN_FLIGHT: usize = 64;
 const LOGS_AT_ONCE: usize = 16;
 
-/// What some shared logs hold of one owner.
+/// What some shared logs or deposits hold of one owner.
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Kept {
-    batches: Vec<(Slot, Bytes)>,
+    pub batches: Vec<(Slot, Bytes)>,
     /// How far the owner had told a scribe that its own log goes.
-    logged: Slot,
+    pub logged: Slot,
     /// Slots that can't be read, each with a batch number that nothing in it reached.
-    damage: Vec<(Slot, Arc<str>)>,
+    pub damage: Vec<(Slot, Arc<str>)>,
 }
 
 wire_struct!(Kept { batches, logged, damage });
@@ -44,7 +44,7 @@ impl Kept {
     /// Where it lies beside an estate that has lost shards.
     pub const PART: u64 = LogEnd::PART + 1;
 
-    fn merged(mut self, other: Self) -> Self {
+    pub fn merged(mut self, other: Self) -> Self {
         if flaw("shortest-copy") {
             self.batches.retain(|batch| other.batches.contains(batch));
         } else {
@@ -123,6 +123,9 @@ impl Home {
     }
 
     pub(super) async fn read_roster(&self, roster: &Roster, seals: bool) -> Result<Kept, Fault> {
+        if roster.saver == Saver::Follower {
+            return self.read_followers(roster).await;
+        }
         let logs = roster.logs.iter().take(if flaw("one-scribe-read") { 1 } else { usize::MAX });
         let copies = try_join_all(logs.map(|(id, saved)| async move {
             let read = self.read_shared(*id, *saved, seals && !flaw("scribes-unsealed"));
