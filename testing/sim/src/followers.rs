@@ -5,14 +5,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 
 use crate::{
-    Cluster, CutKind, ProcessId, Side,
+    Clients, Cluster, CutKind, ProcessId, Side,
     dice::{Dice, Stream},
     disk::{Image, SimDisk},
+    host::Call,
 };
 
 const FAULT: Duration = Duration::from_secs(15);
-/// Long enough for a settler to give up, and bar the shards.
-const UNTIL_BARRED: Duration = Duration::from_secs(100);
+/// With a fault's time before it, long enough for a settler to give up and bar the shards.
+const UNTIL_BARRED: Duration = Duration::from_secs(70);
 
 /// Each seat's disk.
 #[derive(Default)]
@@ -74,21 +75,32 @@ async fn draw(cluster: &Cluster, dice: &Dice) -> (ProcessId, Vec<ProcessId>) {
     (owner, followers)
 }
 
+/// Calls that wait all that time would be most of the run's steps.
+async fn wait_until_barred(cluster: &Cluster, clients: &Clients) {
+    cluster.sim.sleep(FAULT).await;
+    clients.rest(UNTIL_BARRED - Duration::from_secs(1));
+    cluster.sim.sleep(UNTIL_BARRED).await;
+}
+
 fn cut_apart(cluster: &Cluster, owner: ProcessId, follower: ProcessId) {
     cluster.cut_both_ways(Side::One(owner), Side::One(follower), CutKind::Drop, FAULT);
 }
 
 /// Every process loses power, and the nodes come back one by one, some after their owners' shards are barred.
-pub async fn lose_power(cluster: &Arc<Cluster>) {
+pub async fn lose_power(cluster: &Arc<Cluster>, clients: &Clients) {
     let (sim, dice) = (&cluster.sim, &cluster.sim.dice);
-    draw(cluster, dice).await;
+    let (owner, _) = draw(cluster, dice).await;
+    cluster.call(owner, 0, Call::Append(u64::MAX)).await;
     let mut nodes = cluster.nodes();
     nodes.iter().chain(&cluster.coordinators()).for_each(|process| sim.kill(*process));
     cluster.history.excuse_damage_until(Duration::MAX);
     cluster.start_coordinator(0);
     while !nodes.is_empty() {
         cluster.restart(nodes.swap_remove(dice.within(0..nodes.len() as u64) as usize));
-        sim.sleep(dice.pick(&[Duration::ZERO, Duration::ZERO, FAULT / 5, FAULT, UNTIL_BARRED])).await;
+        match dice.per_mille(150) {
+            true => wait_until_barred(cluster, clients).await,
+            false => sim.sleep(dice.pick(&[Duration::ZERO, Duration::ZERO, FAULT / 5, FAULT])).await,
+        }
     }
 }
 
@@ -106,7 +118,7 @@ pub async fn lose_the_best_copy(cluster: &Arc<Cluster>) {
 }
 
 /// An owner dies, and all its followers come back with disks that are old, empty or damaged. Later the true ones return.
-pub async fn spoil_disks(cluster: &Arc<Cluster>) {
+pub async fn spoil_disks(cluster: &Arc<Cluster>, clients: &Clients) {
     let (sim, dice) = (&cluster.sim, &cluster.sim.dice);
     let (owner, followers) = draw(cluster, dice).await;
     let disks = Vec::from_iter(followers.iter().map(|follower| cluster.disk_of(*follower)));
@@ -130,7 +142,7 @@ pub async fn spoil_disks(cluster: &Arc<Cluster>) {
     }
     cluster.history.excuse_damage_until(Duration::MAX);
     cluster.fill_seats();
-    sim.sleep(UNTIL_BARRED).await;
+    wait_until_barred(cluster, clients).await;
     for (seat, image) in (1000..).zip(true_ones) {
         cluster.journals.lock().images.insert(seat, Arc::new(image.into()));
         cluster.start_node(seat);

@@ -112,7 +112,7 @@ impl Scene {
                 clients.spread_writes();
             }
             sim.sleep(sim.dice.millis(5000..7000)).await;
-            self.strike(&cluster).await;
+            self.strike(&cluster, &clients).await;
             sim.sleep(LONGEST).await;
             clients.stop();
             if matches!(self, Self::TwoMoves | Self::HeirDies) {
@@ -152,7 +152,7 @@ impl Scene {
         }
     }
 
-    async fn strike(self, cluster: &Arc<Cluster>) {
+    async fn strike(self, cluster: &Arc<Cluster>, clients: &Clients) {
         let (sim, owner) = (&cluster.sim, cluster.owners(0)[0]);
         let cut = |one, other| cluster.cut_both_ways(Side::One(one), other, CutKind::Drop, FAULT);
         let (incarnation, _) = cluster.member(owner).incarnation().expect("it owns an object");
@@ -165,9 +165,9 @@ impl Scene {
         };
         match self {
             Self::MovesAmongFaults | Self::FollowersAmongFaults => {}
-            Self::PowerLoss => followers::lose_power(cluster).await,
+            Self::PowerLoss => followers::lose_power(cluster, clients).await,
             Self::BestCopyLate => followers::lose_the_best_copy(cluster).await,
-            Self::SpoiledDisks => followers::spoil_disks(cluster).await,
+            Self::SpoiledDisks => followers::spoil_disks(cluster, clients).await,
             Self::DiskBarelyOld => followers::turn_a_disk_back_a_moment(cluster).await,
             Self::OnlyFollowersLeft => followers::leave_only_followers(cluster).await,
             Self::HeirDies => moves::heir_dies(cluster).await,

@@ -13,9 +13,18 @@ use libtest_mimic::{Arguments, Failed, Trial};
 const MOST_SEEDS: u64 = 5000;
 const THREADS: usize = 4;
 
-fn is_caught(flaw: &'static str) -> bool {
+/// These are in what scribes and followers share, and must be caught with each.
+const OF_ROSTERS: [(&str, Scene); 6] = [
+    ("old-roster-counts", Scene::FollowersAmongFaults),
+    ("roster-without-batches", Scene::FollowersAmongFaults),
+    ("roster-before-seal", Scene::FollowersAmongFaults),
+    ("trim-confirmed", Scene::FollowersAmongFaults),
+    ("trim-being-put", Scene::FollowersAmongFaults),
+    ("shortest-copy", Scene::BestCopyLate),
+];
+
+fn is_caught(flaw: &'static str, scene: Option<Scene>) -> bool {
     let (next, caught) = (AtomicU64::new(0), AtomicBool::new(false));
-    let scene = Scene::against(flaw);
     let run = |seed| scene.map_or_else(|| run_seed(seed), |scene| scene.run(seed));
     let search = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -54,12 +63,19 @@ fn seals_alone_keep_every_promise_in_scenes() -> Result<(), Failed> {
 
 fn main() {
     let searches = FLAWS.into_iter().map(|(flaw, mistake)| {
-        let search =
-            move || is_caught(flaw).then_some(()).ok_or(format!("no seed shows that {mistake}").into());
+        let search = move || {
+            is_caught(flaw, Scene::against(flaw))
+                .then_some(())
+                .ok_or(format!("no seed shows that {mistake}").into())
+        };
         Trial::test(format!("is_caught::{flaw}"), search)
     });
+    let with_followers = OF_ROSTERS.into_iter().map(|(flaw, scene)| {
+        let search = move || is_caught(flaw, Some(scene)).then_some(()).ok_or("no seed shows it".into());
+        Trial::test(format!("is_caught_with_followers::{flaw}"), search)
+    });
     let name = "seals_alone_keep_every_promise_on_a_store_that_honours_conditions";
-    let tests = searches.chain([
+    let tests = searches.chain(with_followers).chain([
         Trial::test(name, || seals_alone_keep_every_promise(0)),
         Trial::test(format!("{name}_in_more_seeds"), || seals_alone_keep_every_promise(400)),
         Trial::test(format!("{name}_in_every_scene"), seals_alone_keep_every_promise_in_scenes),

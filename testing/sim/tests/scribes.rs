@@ -1,14 +1,16 @@
 //! When scribes are used, and how long their faults hold writes up, in simulated time on a store that takes 20 ms.
 
+#[path = "common/committing.rs"]
+mod committing;
 mod common;
 
 use std::{sync::Arc, time::Duration};
 
+use committing::keep_committing;
 use common::with_each_seed;
-use leasehold_member::Member;
-use leasehold_model::{Format, GroupId, Kind, NamespaceId, ObjectId, ObjectKey};
+use leasehold_model::Format;
 use leasehold_sim::{Clients, Cluster, ProcessId, Shape, Sim};
-use leasehold_storage::{Change, Options};
+use leasehold_storage::Options;
 
 const SEEDS: u64 = 8;
 const SEAL_BYTES: u64 = 40;
@@ -23,23 +25,6 @@ async fn busy_region(sim: &Sim, nodes: usize) -> (Arc<Cluster>, Clients) {
     let clients = Clients::start(&cluster, 200, 1000);
     sim.sleep(seconds(10)).await;
     (cluster, clients)
-}
-
-/// Commits to one object again and again, and returns the longest wait. Calls would also wait for restores.
-async fn keep_committing(sim: Sim, member: Member, time: Duration) -> Duration {
-    let (_, storage) = member.incarnation().unwrap();
-    let shard = GroupId(0).shards().find(|shard| storage.serving_epoch(*shard).is_some()).unwrap();
-    let key = ObjectKey { kind: Kind::Durable, namespace: NamespaceId([2; 16]), id: ObjectId([0; 32]) };
-    let (object, end) = (storage.open(shard, key).await.unwrap(), sim.now() + time);
-    let mut longest = Duration::ZERO;
-    while sim.now() < end {
-        let (began, mut change) = (sim.now(), Change::new());
-        change.put_file(".count", &began.as_nanos().to_le_bytes());
-        object.commit(change).unwrap();
-        object.gate().pass().await.unwrap();
-        longest = longest.max(sim.now() - began);
-    }
-    longest
 }
 
 /// The longest wait on an owner that is not among the victims, in the worst of several seeds.

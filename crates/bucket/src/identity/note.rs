@@ -73,10 +73,14 @@ fn lines_of(file: &[u8]) -> BTreeSet<String> {
 }
 
 impl Buckets {
+    /// It differs between clusters, even a restored one and its original, and not between a bucket's addresses.
+    pub fn cluster_number(&self) -> u64 {
+        self.control().entrance().map_or(0, |entrance| entrance.control)
+    }
+
     /// It differs between clusters, and between copies at different addresses, so that a visit to another leaves this one's note as it is.
     pub fn note_name(&self) -> String {
-        let (url, id) =
-            (self.control().url(), self.control().entrance().map_or(0, |entrance| entrance.control));
+        let (url, id) = (self.control().url(), self.cluster_number());
         format!("anchors-{:016x}", xxh3_64_with_seed(url.on_store_of(url).to_string().as_bytes(), id))
     }
 

@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use leasehold_bucket::Buckets;
+use leasehold_model::flaw;
 use leasehold_storage::Disk;
 use parking_lot::Mutex;
 
@@ -28,13 +29,8 @@ struct Folder {
 
 /// `None` unless the node follows, or an earlier process has left files. Each cluster has a folder of its own.
 pub fn open(data: &Path, buckets: &Buckets, follows: bool) -> anyhow::Result<Option<Arc<dyn Disk>>> {
-    let path = data.join("journal").join(buckets.note_name().trim_start_matches("anchors-"));
+    let path = data.join("journal").join(format!("{:016x}", buckets.cluster_number()));
     if follows {
-        ensure!(
-            !IN_MEMORY.contains(&(rustix::fs::statfs(data)?.f_type as u32)),
-            "--followers needs a disk, and {} is in memory; give --data another folder",
-            data.display()
-        );
         let make = || {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
             // Any of these may be new.
@@ -45,6 +41,11 @@ pub fn open(data: &Path, buckets: &Buckets, follows: bool) -> anyhow::Result<Opt
                 .try_for_each(|it| it.sync_all())
         };
         make().with_context(|| format!("cannot make {}", path.display()))?;
+        ensure!(
+            !IN_MEMORY.contains(&(rustix::fs::statfs(&path)?.f_type as u32)) || flaw("journal-unsynced"),
+            "--followers needs a disk, and {} is in memory; give --data another folder",
+            path.display()
+        );
     } else if !path.read_dir().is_ok_and(|mut files| files.next().is_some()) {
         return Ok(None);
     }
@@ -80,6 +81,9 @@ impl Folder {
             file.write_all_at(&vec![0; GROWTH_BYTES as usize], end)?;
             *length = end + GROWTH_BYTES;
         }
+        if flaw("journal-unsynced") {
+            return Ok(());
+        }
         file.sync_data()?;
         if at == 0 { self.sync() } else { Ok(()) }
     }
@@ -107,5 +111,30 @@ impl Disk for Folder {
             _ => it.sync(),
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_is_what_was_appended_and_then_zeros() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = Folder { path: scratch.path().into(), open: Arc::default() };
+        let parts = [vec![1; 10], vec![2; 300_000], vec![3; 10]];
+        for file in [1, u64::MAX] {
+            let mut at = 0;
+            for part in &parts {
+                folder.append(file, at, part.clone().into()).await.unwrap();
+                at += part.len() as u64;
+            }
+        }
+        for _ in 0..2 {
+            folder.remove(1).await.unwrap();
+        }
+        assert_eq!(folder.files().await.unwrap(), [u64::MAX]);
+        let content = folder.read(u64::MAX).await.unwrap();
+        assert!(content.strip_prefix(&*parts.concat()).unwrap().iter().all(|byte| *byte == 0));
     }
 }

@@ -18,6 +18,8 @@ pub mod deposit;
 pub mod format;
 mod journal;
 mod streams;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -47,7 +49,8 @@ pub struct Follower {
     closed: Notify,
     /// How many of the journal's entries are on the disk.
     synced: watch::Sender<Slot>,
-    deposited: watch::Sender<()>,
+    /// It changes with each deposit, and is true once those of an earlier process are made.
+    deposited: watch::Sender<bool>,
 }
 
 impl Follower {
@@ -59,7 +62,11 @@ impl Follower {
     /// Never returns. It needs no coordinator and no peer, so the order in which nodes restart doesn't matter.
     pub async fn run(&self) {
         let left = self.on_disk(|| self.disk.files()).await;
-        futures::join!(self.deposit_left(left), self.write_journal(), self.deposit_closed());
+        let recover = async {
+            self.deposit_left(left).await;
+            self.deposited.send_replace(true);
+        };
+        futures::join!(recover, self.write_journal(), self.deposit_closed());
     }
 
     pub fn is_for_follower(message: &[u8]) -> bool {
@@ -92,7 +99,8 @@ impl Follower {
     pub async fn leave(&self) {
         self.streams.lock().is_leaving = true;
         self.closed.notify_one();
-        drop(self.deposited.subscribe().wait_for(|()| self.streams.lock().is_empty()).await);
+        let is_done = |has_recovered: &bool| *has_recovered && self.streams.lock().is_empty();
+        drop(self.deposited.subscribe().wait_for(is_done).await);
     }
 
     async fn deposit_closed(&self) {
@@ -109,7 +117,7 @@ impl Follower {
                 Some(number) = under_way.next() => {
                     self.streams.lock().remove(number);
                     self.unwritten.notify_one();
-                    self.deposited.send_replace(());
+                    self.deposited.send_modify(|_| {});
                 }
                 _ = self.env.timeout(ROSTER_LOOK_EVERY, self.closed.notified()) => {}
             }

@@ -10,6 +10,7 @@ mod cuts;
 mod damage;
 mod deploys;
 mod detours;
+mod followers;
 mod layouts;
 pub mod local;
 mod moves;
