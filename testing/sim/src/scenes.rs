@@ -123,6 +123,10 @@ impl Scene {
         })
     }
 
+    pub fn has_followers(self) -> bool {
+        self.shape(0).has_followers
+    }
+
     fn shape(self, seed: u64) -> Shape {
         let usual = Shape { objects: 2, ..Shape::default() };
         let storage = Options { scribes_from: 2, scribes_from_rate: 0, ..Options::default() };

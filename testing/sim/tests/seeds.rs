@@ -24,7 +24,16 @@ fn hundreds_more_keep_every_promise() {
 
 #[test]
 fn every_scene_keeps_every_promise() {
-    for scene in Scene::value_variants() {
+    scenes_where(|scene| !scene.has_followers());
+}
+
+#[test]
+fn every_scene_with_followers_keeps_every_promise() {
+    scenes_where(Scene::has_followers);
+}
+
+fn scenes_where(is_wanted: fn(Scene) -> bool) {
+    for scene in Scene::value_variants().iter().filter(|scene| is_wanted(**scene)) {
         with_each_seed(32, |seed| assert_eq!(scene.run(seed).err(), None, "seed {seed} of {scene:?}"));
     }
 }
