@@ -90,7 +90,7 @@ enum Command {
     Export(data::export::Arguments),
     /// Erase a namespace that `verify` says belongs to no tenant
     Erase(data::erase::Arguments),
-    /// Make SQLite files, such as Wrangler's local state, the state of objects
+    /// Load an export, or SQLite files such as Wrangler's local state, into a class, KV, R2 or D1
     Import(data::import::Arguments),
     /// Serve objects again although damage in the bucket has lost their latest writes
     AcceptLoss(data::accept_loss::Arguments),
@@ -159,6 +159,13 @@ async fn start_over_when_told() -> anyhow::Error {
 }
 
 fn main() -> ExitCode {
+    // In its sandbox it has no settings to read, and it needs no threads.
+    if let [_, command, action, boundary] = &Vec::from_iter(std::env::args_os())[..]
+        && command == leasehold_images::COMMAND
+    {
+        let served = leasehold_images::serve(&action.to_string_lossy(), &boundary.to_string_lossy());
+        return if served.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
     let outcome = config_file::parse::<Cli>().and_then(|cli| {
         if matches!(cli.command, Command::Node(_) | Command::Coordinator(_)) {
             process::make_room_for_descriptors()?;

@@ -17,6 +17,7 @@ mod email;
 pub mod fuzz;
 mod grants;
 mod hyperdrive;
+mod images;
 mod kv;
 mod loader;
 mod parts;
@@ -75,6 +76,7 @@ static SERVICES: LazyLock<Vec<Listed>> = LazyLock::new(|| {
         listed::<dispatch::Dispatch>(),
         listed::<ai::Ai>(),
         listed::<email::Email>(),
+        listed::<images::Images>(),
     ]
 });
 

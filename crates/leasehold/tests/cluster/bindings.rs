@@ -9,18 +9,21 @@ use crate::{tenants::create_tenant, wrangler::answering};
 
 #[tokio::test]
 async fn a_binding_that_we_lack_deploys_with_a_warning_and_throws_only_when_used() {
-    let uses = "(() => { try { return env.IMAGES.input(); } catch (error) { return error.message; } })()";
-    let module = answering(&format!("(console.log(env), JSON.stringify(await env.IMAGES) + {uses})"));
+    let uses = "(() => { try { return env.INDEX.query(); } catch (error) { return error.message; } })()";
+    let module = answering(&format!("(console.log(env), JSON.stringify(await env.INDEX) + {uses})"));
     let script = format!(
         "const env = self; addEventListener('fetch', (it) => it.respondWith(new Response('{{}}' + {uses})))"
     );
     let config = r#"{ "name": "site", "main": "index.js", "compatibility_date": "2026-04-01",
-        "images": { "binding": "IMAGES" } }"#;
+        "vectorize": [{ "binding": "INDEX", "index_name": "seats" }] }"#;
     let cluster = Dev::nodes(1).start().await;
     for code in [module, script] {
         let project = Scratch::with_files(&[("wrangler.json", config), ("index.js", &code)]);
-        succeeds(cluster.run(&["deploy", project.path().to_str().unwrap()]).await, "used: IMAGES (images).");
-        let error = r#"{}Leasehold does not support the binding "IMAGES", of type "images"."#;
+        succeeds(
+            cluster.run(&["deploy", project.path().to_str().unwrap()]).await,
+            "used: INDEX (vectorize).",
+        );
+        let error = r#"{}Leasehold does not support the binding "INDEX", of type "vectorize"."#;
         assert_eq!(cluster.app("site").get("/").await.text(), error);
     }
 }

@@ -13,6 +13,7 @@ mod d1_files;
 mod disk_shares;
 mod email;
 mod hyperdrive;
+mod images;
 mod kv;
 mod loader;
 mod odd_values;

@@ -178,7 +178,7 @@ async fn every_kind_of_upload_names_what_has_no_effect(project: Project) {
         "cache": { "enabled": true },
         "logpush": true,
         "observability": { "enabled": true },
-        "images": { "binding": "IMAGES" },
+        "vectorize": [{ "binding": "INDEX", "index_name": "seats" }],
         // Wrangler looks for these before it uploads.
         "ai_search_namespaces": [{ "binding": "SEARCH", "namespace": "default" }],
         "agent_memory": [{ "binding": "AGENTS", "namespace": "agents" }],
@@ -189,7 +189,7 @@ async fn every_kind_of_upload_names_what_has_no_effect(project: Project) {
     for command in ["deploy", "deploy", "versions upload"] {
         let printed = project.run(command).await;
         assert!(printed.contains("Leasehold: limits.subrequests"), "{printed}");
-        assert!(printed.contains("IMAGES (images), SEARCH (ai_search_namespace)"), "{printed}");
+        assert!(printed.contains("INDEX (vectorize), SEARCH (ai_search_namespace)"), "{printed}");
         assert!(!printed.contains("observability"), "{printed}");
         // It is no part of a version.
         assert_eq!(printed.contains(", logpush."), command == "deploy", "{printed}");
