@@ -1,4 +1,4 @@
-//! A client gets no content coding that it didn't ask for.
+//! A client gets no content coding that it didn't ask for, and gets text in [`gzip`] if it accepts that.
 //!
 //! workerd encodes a body as its `Content-Encoding` says, whoever it is for, and code that passes
 //! an origin's answer on keeps that header. On Cloudflare the edge then decodes it where need be.
@@ -12,11 +12,14 @@ use async_compression::{
 use axum::body::{Body, HttpBody};
 use futures::{TryFutureExt, TryStreamExt};
 use http::{
-    HeaderMap, HeaderValue, Response, StatusCode,
+    HeaderMap, HeaderName, HeaderValue, Response, StatusCode,
     header::{ACCEPT_ENCODING, ACCEPT_RANGES, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, ETAG, VARY},
 };
+use leasehold_model::TenantId;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead};
 use tokio_util::io::{ReaderStream, StreamReader};
+
+use crate::gzip;
 
 const CHUNK_BYTES: usize = 32 << 10;
 /// 8 MiB, the most that HTTP allows. It bounds what one body can make the node allocate.
@@ -98,29 +101,47 @@ impl Accepted {
         let mut codings = items(response.headers().get_all(CONTENT_ENCODING));
         let (Some(coding), None) = (codings.next().and_then(Coding::named), codings.next()) else { return };
         drop(codings);
-        let has = |name, item: &str| {
-            items(response.headers().get_all(name)).any(|it| it.eq_ignore_ascii_case(item))
-        };
         // A range of encoded bytes can't be decoded.
         if response.status() == StatusCode::PARTIAL_CONTENT
-            || has(CACHE_CONTROL, "no-transform")
+            || has(response.headers(), CACHE_CONTROL, "no-transform")
             || self.includes(coding)
         {
             return;
         }
-        if !has(VARY, "accept-encoding") {
-            response.headers_mut().append(VARY, HeaderValue::from_static("Accept-Encoding"));
-        }
-        let headers = response.headers_mut();
-        for name in [CONTENT_ENCODING, CONTENT_LENGTH, ACCEPT_RANGES] {
-            headers.remove(name);
-        }
-        if let Some(strong) = headers.get_mut(ETAG).filter(|tag| tag.as_bytes().starts_with(b"\"")) {
-            *strong = HeaderValue::from_bytes(&[b"W/", strong.as_bytes()].concat()).expect("it was valid");
-        }
+        mark_as_recoded(response.headers_mut());
         if !response.body().is_end_stream() {
             *response.body_mut() = coding.decode(std::mem::take(response.body_mut()));
         }
+    }
+
+    pub fn compress(&self, response: &mut Response<Body>, tenant: Option<TenantId>) {
+        if !self.0.is_empty()
+            && gzip::is_worthwhile(response)
+            && self.includes(Coding::Gzip)
+            && !response.headers().contains_key(CONTENT_ENCODING)
+            && !has(response.headers(), CACHE_CONTROL, "no-transform")
+        {
+            mark_as_recoded(response.headers_mut());
+            response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+            gzip::compress(response, tenant);
+        }
+    }
+}
+
+fn has(headers: &HeaderMap, name: HeaderName, item: &str) -> bool {
+    items(headers.get_all(name)).any(|it| it.eq_ignore_ascii_case(item))
+}
+
+/// Takes away what was true only of the bytes as they were.
+fn mark_as_recoded(headers: &mut HeaderMap) {
+    if !has(headers, VARY, "accept-encoding") {
+        headers.append(VARY, HeaderValue::from_static("Accept-Encoding"));
+    }
+    for name in [CONTENT_ENCODING, CONTENT_LENGTH, ACCEPT_RANGES] {
+        headers.remove(name);
+    }
+    if let Some(strong) = headers.get_mut(ETAG).filter(|tag| tag.as_bytes().starts_with(b"\"")) {
+        *strong = HeaderValue::from_bytes(&[b"W/", strong.as_bytes()].concat()).expect("it was valid");
     }
 }
 

@@ -11,6 +11,7 @@ mod envelope;
 mod forward;
 #[doc(hidden)]
 pub mod fuzz;
+mod gzip;
 mod late_news;
 mod limits;
 mod listener;
@@ -206,6 +207,10 @@ impl Ingress {
         let refusal = answer.as_ref().err().copied();
         let mut response = answer.unwrap_or_else(IntoResponse::into_response);
         if let Some(accepted) = accepted {
+            // Cores that are short go to answering.
+            if !self.admission.is_delayed() {
+                accepted.compress(&mut response, tally.tenant.as_ref().map(|tenant| tenant.id));
+            }
             accepted.apply(&mut response);
         }
         response.headers_mut().insert(RAY, ray);

@@ -246,6 +246,11 @@ impl Admission {
         self.0.queue.turns_away((tenant, lane.section()), lane.kind()).then(|| self.refused(lane, 1))
     }
 
+    /// Whether work is waiting for the node's cores.
+    pub fn is_delayed(&self) -> bool {
+        self.0.is_delayed.load(Relaxed)
+    }
+
     /// Learns from the answer to a request that came in or ran here, and says when a refused client should return.
     pub fn settle(&self, lane: Lane, answer: Answer) -> Answer {
         if let Err(Refusal::Overloaded { retry_seconds }) = answer {

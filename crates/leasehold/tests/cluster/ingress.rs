@@ -2,6 +2,7 @@
 
 mod acme;
 mod bodies;
+mod compression;
 pub mod forwarding;
 mod hosts;
 mod loops;
