@@ -87,10 +87,13 @@ impl Tails {
             }
             Report::Ended { event: Event { handler, took_ms, thrown, .. }, cause } => {
                 let mut event = thrown.as_ref().map_or(json!({ "outcome": "ok" }), |stack| exception(stack));
+                let began_ms = Env::system().wall_ms().saturating_sub(*took_ms);
+                // An exception that no handler threw has no start.
+                if !handler.is_empty() {
+                    (event["eventTimestamp"], event["wallTime"]) = (json!(began_ms), json!(took_ms));
+                }
                 if handler == "alarm" {
-                    let began = jiff::Timestamp::from_millisecond(
-                        Env::system().wall_ms().saturating_sub(*took_ms) as i64,
-                    );
+                    let began = jiff::Timestamp::from_millisecond(began_ms as i64);
                     event["event"] = json!({ "scheduledTime": began.unwrap_or_default().to_string() });
                 }
                 caused(event, cause)

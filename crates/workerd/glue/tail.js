@@ -24,6 +24,12 @@ function unmarked({ level, timestamp, message }) {
   return [{ level, timestamp, message: mark ? [...(space ? [first.slice(mark.length)] : []), ...rest] : message }];
 }
 
+/**
+ * workerd gives every event times of zero. It hands one over as soon as that has ended, and knows no event's CPU time.
+ * @param {TraceItem} event
+ */
+const timesOf = ({ eventTimestamp }) => ({ wallTime: eventTimestamp ? Math.max(0, Date.now() - eventTimestamp) : undefined, cpuTime: undefined });
+
 export default {
   /**
    * @param {TraceItem[]} events
@@ -31,7 +37,7 @@ export default {
    */
   async tail(events, env) {
     const post = (/** @type {TraceItem} */ event) =>
-      env.NODE.fetch("http://node/", { method: "POST", body: JSON.stringify({ ...event, logs: event.logs.flatMap(unmarked).filter((log) => !isOwnLine(log)) }, printable) });
+      env.NODE.fetch("http://node/", { method: "POST", body: JSON.stringify({ ...event, ...timesOf(event), logs: event.logs.flatMap(unmarked).filter((log) => !isOwnLine(log)) }, printable) });
     await Promise.all(events.filter(({ event }) => !(event && "queue" in event && event.queue === VERDICT)).map(post));
   },
 };

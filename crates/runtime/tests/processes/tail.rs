@@ -48,3 +48,17 @@ async fn a_listener_hears_requests_logs_and_exceptions() {
     drop(tail);
     assert_eq!(bench.process(version).await.id(), untraced);
 }
+
+#[tokio::test]
+async fn an_event_says_how_long_it_took_and_makes_up_no_cpu_time() {
+    let bench = Bench::new().await;
+    let version =
+        bench.script("export default { fetch: () => scheduler.wait(300).then(() => new Response()) }");
+    let (mut tail, version) = (bench.runtimes.tail(version.function), bench.deploy(version).await);
+    let began = std::time::Instant::now();
+    bench.get(version, "/slow").await;
+    let event: Value = serde_json::from_slice(&tail.next().await).unwrap();
+    let bounds = 290..=began.elapsed().as_millis() as u64 + 2;
+    assert!(bounds.contains(&event["wallTime"].as_u64().unwrap()), "{event}");
+    assert_eq!(event.get("cpuTime"), None);
+}
