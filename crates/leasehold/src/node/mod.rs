@@ -58,9 +58,10 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let _lock = folder::claim(&settings.data, settings.log_bucket.iter().chain([&settings.process.bucket]))?;
     let notes_in = (!settings.dev).then_some(&*settings.data);
     let (process, peer_listener) = settings.process.start(Role::Node, notes_in).await?;
-    let addresses = ports.addresses(peer_listener.local_addr()?)?;
+    let addresses = ports.addresses(peer_listener.local_addr()?);
 
     let service_options = settings.services.options(settings.data.join("services"), &process.secret)?;
+    ports.wait_for("its log bucket");
     let member = new_member(&settings, &process).await?;
     let witnessed = process.buckets.control().as_witness_of(&process.env);
     let logbook = Logbook::start(leasehold_logbook::Parts {
@@ -73,8 +74,11 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
         days: settings.log_days,
     });
     let collector = collector::start(&settings.collector, &member)?;
+    ports.wait_for("workerd, which npm installs on first use");
+    let workerd = runtimes::workerd().await?;
+    ports.wait_for("its bucket, or its first sandboxed process");
     let (runtimes, incoming) =
-        runtimes::start(&settings, &process, &member, logbook.clone(), collector.clone()).await?;
+        runtimes::start(workerd, &settings, &process, &member, logbook.clone(), collector.clone()).await?;
     let mut objects =
         leasehold_objects::Options::new(settings.data.join("objects"), leasehold_services::code);
     if settings.dev {
@@ -204,7 +208,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let readiness = move || watched.readiness();
     let guarded = api.guard(api.router().merge(console.router()).merge(imports.admin_router()));
     let admin = admin_router(&secret, metrics, readiness).merge(guarded);
-    let (clients, api_clients) = ports.serve(ingress.clone(), admin);
+    let (clients, api_clients) = ports.serve(ingress.clone(), admin)?;
     settings.process.announce(&addresses)?;
     tracing::info!(listen = %settings.listen, peers = %member.address(), "serving");
 

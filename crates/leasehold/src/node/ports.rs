@@ -1,4 +1,6 @@
 //! A node's client-facing ports. They are bound before it joins, so that a port in use harms nothing.
+//!
+//! Those for functions refuse connections until it serves, so a balancer tries another node at once.
 
 use std::net::SocketAddr;
 
@@ -7,16 +9,16 @@ use axum::{Router, http::HeaderValue};
 use leasehold_api::ApiError;
 use leasehold_certificates::Tls;
 use leasehold_ingress::{Ingress, Listeners};
-use tokio::{net::TcpListener, sync::watch};
+use tokio::sync::watch;
 use tower::ServiceExt;
 
 use super::Arguments;
-use crate::process::{Announcement, listen};
+use crate::process::{Announcement, Reserved, listen};
 
 pub struct Ports {
     pub certificates: Option<Tls>,
-    plain: TcpListener,
-    secure: Option<(TcpListener, Tls)>,
+    plain: Reserved,
+    secure: Option<(Reserved, Tls)>,
     admin_address: SocketAddr,
     admin: watch::Sender<Router>,
     admin_listeners: Listeners,
@@ -30,11 +32,11 @@ impl Ports {
             .then(|| Tls::new(settings.certificates.as_deref()))
             .transpose()?;
         let tls = || certificates.clone().context("HTTPS needs --certificates or --acme");
-        let secure = |address| anyhow::Ok((listen(address, "HTTPS clients")?, tls()?));
+        let secure = |address| anyhow::Ok((Reserved::new(address, "HTTPS clients")?, tls()?));
         let has_own = !settings.admin_tls || settings.certificates.is_some();
         anyhow::ensure!(has_own, "--admin-tls needs --certificates, since ACME covers only tenants' hosts");
         let (plain, secure) =
-            (listen(settings.listen, "clients")?, settings.tls_listen.map(secure).transpose()?);
+            (Reserved::new(settings.listen, "clients")?, settings.tls_listen.map(secure).transpose()?);
         let listener = listen(settings.admin_listen, "the API")?;
         let (admin_address, is_secure) = (listener.local_addr()?, settings.admin_tls);
         let (admin, routes) = watch::channel(waiting_for("its bucket", Router::new()));
@@ -50,13 +52,18 @@ impl Ports {
         Ok(Self { certificates, plain, secure, admin_address, admin, admin_listeners })
     }
 
-    pub fn addresses(&self, peer_listen: SocketAddr) -> std::io::Result<Announcement> {
-        Ok(Announcement {
+    pub fn addresses(&self, peer_listen: SocketAddr) -> Announcement {
+        Announcement {
             peer_listen,
-            listen: Some(self.plain.local_addr()?),
-            tls_listen: self.secure.as_ref().map(|(listener, _)| listener.local_addr()).transpose()?,
+            listen: Some(self.plain.address),
+            tls_listen: self.secure.as_ref().map(|(port, _)| port.address),
             admin_listen: Some(self.admin_address),
-        })
+        }
+    }
+
+    /// Has the admin port name the step that the node's start has reached.
+    pub fn wait_for(&self, what: &'static str) {
+        _ = self.admin.send_replace(waiting_for(what, Router::new()));
     }
 
     pub fn serve_while_joining(&self, admin: Router) {
@@ -64,15 +71,19 @@ impl Ports {
     }
 
     /// Returns the listeners for functions, and those of the admin port.
-    pub fn serve(self, ingress: std::sync::Arc<Ingress>, admin: Router) -> (Listeners, Listeners) {
+    pub fn serve(
+        self,
+        ingress: std::sync::Arc<Ingress>,
+        admin: Router,
+    ) -> anyhow::Result<(Listeners, Listeners)> {
         let clients = Listeners::default();
         let handle = move |connection, request| ingress.clone().handle(connection, request);
-        clients.serve(self.plain, None, handle.clone());
-        if let Some((listener, tls)) = self.secure {
-            clients.serve(listener, Some(tls), handle);
+        clients.serve(self.plain.listen()?, None, handle.clone());
+        if let Some((port, tls)) = self.secure {
+            clients.serve(port.listen()?, Some(tls), handle);
         }
         _ = self.admin.send_replace(admin);
-        (clients, self.admin_listeners)
+        Ok((clients, self.admin_listeners))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Starts the node's runtime processes as the operator has set them, and stops those that may not run.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use leasehold_logbook::Logbook;
@@ -10,23 +10,27 @@ use leasehold_runtime::{Incoming, Options, Runtimes, Surroundings, Tools, Versio
 use super::{Arguments, code::CodePeers, collector::Exporter, machines};
 use crate::process::Process;
 
+pub async fn workerd() -> anyhow::Result<PathBuf> {
+    let tools = Tools::new(Tools::default_cache());
+    match tools.aligned_workerd().await {
+        Ok(aligned) => Ok(aligned),
+        // A release archive has always run with no cache folder.
+        Err(error) => {
+            let stock = tools.workerd().await?;
+            tracing::warn!(%error, "workerd runs in small pages, so quiet functions take more CPU");
+            Ok(stock)
+        }
+    }
+}
+
 pub async fn start(
+    workerd: PathBuf,
     settings: &Arguments,
     process: &Process,
     member: &Member,
     logbook: Arc<Logbook>,
     collector: Option<Arc<Exporter>>,
 ) -> anyhow::Result<(Runtimes, Incoming)> {
-    let tools = Tools::new(Tools::default_cache());
-    let workerd = match tools.aligned_workerd().await {
-        Ok(aligned) => aligned,
-        // A release archive has always run with no cache folder.
-        Err(error) => {
-            let stock = tools.workerd().await?;
-            tracing::warn!(%error, "workerd runs in small pages, so quiet functions take more CPU");
-            stock
-        }
-    };
     let mut options = Options::new(workerd, settings.data.join("processes"));
     options.allow_unsandboxed = settings.dev;
     options.allow_outbound.clone_from(&settings.allow_outbound);

@@ -161,13 +161,33 @@ pub fn parse_secrets(own: &str, other: Option<&str>) -> anyhow::Result<Secret> {
 }
 
 pub fn listen(address: SocketAddr, purpose: &str) -> anyhow::Result<TcpListener> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    bind().with_context(|| format!("cannot listen for {purpose} on {address}"))
+    Reserved::new(address, purpose)?.listen()
+}
+
+/// A port that no other process can take. It refuses connections until it listens.
+pub struct Reserved {
+    socket: TcpSocket,
+    pub address: SocketAddr,
+}
+
+impl Reserved {
+    pub fn new(address: SocketAddr, purpose: &str) -> anyhow::Result<Self> {
+        let bind = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            // While it is set, others can bind a port that doesn't listen.
+            socket.set_reuseaddr(false)?;
+            std::io::Result::Ok(Self { address: socket.local_addr()?, socket })
+        };
+        bind().with_context(|| format!("cannot listen for {purpose} on {address}"))
+    }
+
+    pub fn listen(self) -> anyhow::Result<TcpListener> {
+        // The last process's closed connections may still have the port.
+        let listening = self.socket.set_reuseaddr(true).and_then(|()| self.socket.listen(BACKLOG));
+        listening.with_context(|| format!("cannot listen on {}", self.address))
+    }
 }
 
 /// Creates a folder and keeps other processes out of it until the returned file is closed.

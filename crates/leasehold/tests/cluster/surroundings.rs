@@ -1,8 +1,16 @@
 //! A process harms nothing else in its folder, and outlives whatever reads its log.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    io::ErrorKind,
+    net::{TcpListener, TcpStream},
+    os::unix::fs::PermissionsExt,
+    process::Command,
+};
 
-use leasehold_testbed::{Child, Fleet, Launch, Minio, Scratch, Script, Signal, eventually, tools};
+use leasehold_testbed::{
+    Child, Fleet, Launch, Minio, Reply, Scratch, Script, Signal, client, eventually, free_address, tools,
+};
 
 const COUNTER: &str = r#"
 export class Counter {
@@ -81,4 +89,29 @@ async fn a_hang_up_stops_a_process_unless_it_runs_under_nohup() {
     fleet.nodes.iter().for_each(|node| node.process.signal(Signal::HUP));
     fleet.nodes[1].ended().await;
     assert!(!fs::read_to_string(&fleet.nodes[0].log).unwrap().contains("draining; a second signal"));
+}
+
+#[tokio::test]
+async fn a_node_that_waits_for_npm_says_so_and_refuses_clients_at_once() {
+    let npm = "#!/bin/sh\nwhile kill -0 $PPID; do /bin/sleep 0.1; done";
+    let scratch = Scratch::with_files(&[("npm", npm)]);
+    fs::set_permissions(scratch.join("npm"), fs::Permissions::from_mode(0o755)).unwrap();
+    fs::create_dir(scratch.join("bucket")).unwrap();
+    let (clients, admin) = (free_address(), free_address());
+    let mut command = Command::new(tools::leasehold());
+    command.args(["node", "--peer-listen=127.0.0.1:0", &format!("--listen={clients}")]);
+    command.args([
+        format!("--admin-listen={admin}"),
+        format!("--bucket=file://{}", scratch.join("bucket").display()),
+    ]);
+    command.arg("--data").arg(scratch.join("disk")).env("LEASEHOLD_SECRET", "0".repeat(64));
+    command.env("PATH", scratch.path()).env("LEASEHOLD_CACHE", scratch.join("cache"));
+    let _node = Child::spawn(&mut command, &scratch.join("node.log"));
+    eventually("it names npm", async || {
+        let reply = Reply::try_to(client().get(format!("http://{admin}/ready"))).await.ok()?;
+        (reply.status == 503 && reply.text().contains("npm")).then_some(())
+    })
+    .await;
+    assert_eq!(TcpStream::connect(clients).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    assert_eq!(TcpListener::bind(clients).unwrap_err().kind(), ErrorKind::AddrInUse);
 }
