@@ -19,6 +19,7 @@ pub mod fuzz;
 mod graphql;
 mod history;
 mod logs;
+mod objects;
 mod resources;
 mod routes;
 mod sales;
@@ -151,7 +152,7 @@ impl Api {
 
     /// For the peer port.
     pub fn peer_router(&self) -> Router {
-        tail::peer_router().with_state(self.clone())
+        tail::peer_router().merge(objects::peer_router()).with_state(self.clone())
     }
 }
 
@@ -163,6 +164,7 @@ fn endpoints(services: Routes) -> Router<Api> {
         .merge(services.account)
         .merge(routes::router())
         .merge(sales::router())
+        .merge(objects::router())
         .merge(tail::router());
     let for_operator =
         tenants::router().merge(tokens::router()).merge(audit::operator_router()).merge(services.operator);

@@ -25,7 +25,7 @@ use super::{
 use crate::{
     BackedUp, Change, Deposed, Fault, OpenError, Remains,
     format::{Epochs, Fingerprint, Loss, Place, Record},
-    packs::{Chain, Trail, Walk, give_way},
+    packs::{Chain, LostBlock, Trail, Walk, give_way},
     restore::restore,
 };
 
@@ -205,12 +205,12 @@ impl StorageNode {
     }
 
     /// Shows `visit` each object of the shards that it `wants` that a readable index block names, with its chain unless that needs a damaged one.
-    /// The only error is an outage.
+    /// It gives the blocks that it could not read. The only error is an outage.
     pub(super) async fn visit_objects(
         &self,
         wants: impl Fn(ShardId) -> bool + Copy + Send + Sync + 'static,
         mut visit: impl FnMut(Place, Option<Chain>),
-    ) -> Result<(), Fault> {
+    ) -> Result<Vec<LostBlock>, Fault> {
         let mut places = {
             let holdings = self.holdings.read();
             let mut walk = Walk::new(&self.files, &[]);
@@ -225,7 +225,7 @@ impl StorageNode {
             }
             give_way().await;
         }
-        Ok(())
+        Ok(places.lost)
     }
 
     async fn with_gaps(&self) -> Result<BTreeSet<Place>, Fault> {

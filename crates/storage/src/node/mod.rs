@@ -22,6 +22,7 @@ mod gate;
 mod grants;
 mod handover;
 mod joint;
+mod listing;
 mod losses;
 mod object;
 mod open_mark;

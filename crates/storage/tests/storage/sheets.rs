@@ -349,3 +349,24 @@ async fn a_second_backup_rebuilds_only_what_has_changed_and_restores_with_its_sh
     assert_eq!([restored.read(cart(8)).await, restored.read(cart(9)).await], [content(8), b"changed".into()]);
     assert!(backup.store.gets.load(Relaxed) - before < 12);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_is_whole_or_refused() {
+    let world = small_blocks();
+    let node = filled(&world).await;
+    node.save(cart(CARTS), put(b"in no pack yet")).await;
+    let list = async |node: &TestNode, last| {
+        node.storage.list(ShardId(0)..=ShardId(last), cart(0).1.namespace).await
+    };
+    let all = (0..=CARTS).map(cart).map(|(shard, key)| (shard, key.id));
+    assert_eq!(list(&node, 3).await.unwrap(), Some(all.collect()));
+    assert_eq!(list(&node, 4).await.unwrap(), None, "it lacks a shard");
+
+    node.storage.stop();
+    world.bury(&node).await;
+    assert!(!matches!(list(&node, 3).await, Ok(Some(_))), "it is deposed");
+    damage_a_block(&world).await;
+    let heir = world.owner_of(4);
+    sleep(seconds(1)).await;
+    assert!(matches!(list(&heir, 3).await, Err(leasehold_storage::Fault::Damaged(_))));
+}

@@ -11,6 +11,7 @@ mod heaps;
 mod idle_writes;
 mod large;
 mod leaving;
+mod listing;
 mod measure;
 mod moves;
 mod neighbours;
