@@ -51,7 +51,7 @@ pub use self::{
     email::SmtpRelay,
     kv::{KvNews, KvWrites, Running, is_kv_write},
     revert::PutBack,
-    service::{Definition, Layout, Options, Site},
+    service::{Definition, HeadFromJson, Layout, Options, Site},
     started::Services,
     table::{
         bodies_folder, partition_ids,

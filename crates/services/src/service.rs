@@ -3,6 +3,7 @@
 use std::{any::Any, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::Request, response::Response, routing::any};
+use bytes::Bytes;
 use http::request::Parts;
 use leasehold_api::{
     Api,
@@ -91,12 +92,15 @@ pub struct Definition {
 #[derive(Clone, Copy)]
 pub enum Layout {
     /// The partitions of a table of keys. Only these have files of their own in the bucket.
-    Table { head_as_json: fn(&[u8]) -> Option<Box<RawValue>> },
+    Table { head_as_json: fn(&[u8]) -> Option<Box<RawValue>>, head_from_json: HeadFromJson },
     /// One object for each resource, which runs the service's code in a sandboxed workerd.
     Database { code: fn(&Namespace) -> Version },
     /// Objects whose code is Rust. An older copy would repeat its work, so only a lost one is reverted.
     Native,
 }
+
+/// For an import: the head of a key with this metadata and a value of this size, or why the table can't have it.
+pub type HeadFromJson = fn(&str, Option<&RawValue>, u64) -> std::result::Result<Bytes, String>;
 
 impl Layout {
     /// `None` for a tenant's own objects, and for those of a service that this release lacks.

@@ -1,4 +1,5 @@
-//! `leasehold import`: makes SQLite files the state of objects in a running cluster.
+//! `leasehold import`: makes SQLite files the state of objects or of a D1 database in a running cluster.
+//! `import_keys.rs` has KV and R2.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,17 +17,21 @@ use axum::http::Method;
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_api::Client;
 use leasehold_model::{Jurisdiction, Kind, ObjectId, ObjectKey};
+use leasehold_services::Layout;
 use serde_json::json;
 use tokio_util::io::ReaderStream;
 
 use super::{
     NAMES_FILE, Resolved, Selection,
     ids::{Signer, Unnamed, Which, read_text},
+    import_keys,
+    keys::Keys,
     meter::{Meter, amount},
     owner::{Index, Upload},
     scratch_in,
     sqlite::{self, Facts},
     suffix_of,
+    values::KEYS_FILE,
 };
 use crate::cluster_file::Target;
 
@@ -34,7 +39,7 @@ pub const OBJECTS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// One SQLite file, or a class's folder from `leasehold export`, workerd, or .wrangler/state/v3/do
+    /// One SQLite file, a folder from `leasehold export`, or a class's from workerd or .wrangler/state/v3/do
     from: PathBuf,
     #[command(flatten)]
     target: Target,
@@ -44,7 +49,7 @@ pub struct Arguments {
     which: Which,
     #[command(flatten)]
     unnamed: Unnamed,
-    /// Overwrite objects that already have state
+    /// Overwrite objects, keys or a database that already have state
     #[arg(long)]
     replace: bool,
 }
@@ -102,8 +107,25 @@ impl Arguments {
                 self.from.metadata().with_context(|| format!("cannot read {}", self.from.display()))?;
                 anyhow::bail!("give one file with --name or --id, or a folder with neither")
             }
+            (kind, _, None) if matches!(Layout::of(kind), Some(Layout::Database { .. })) => {
+                Ok(vec![Job { database: self.only_database()?, id: namespace.database_id(), name }])
+            }
+            (.., None) => anyhow::bail!(
+                "only a class, a KV namespace, an R2 bucket or a D1 database can be imported; for a backup, use `leasehold revert`"
+            ),
+            _ => anyhow::bail!("--name and --id are for a class"),
+        }
+    }
+
+    fn only_database(&self) -> anyhow::Result<PathBuf> {
+        if !self.from.is_dir() {
+            return Ok(self.from.clone());
+        }
+        match Vec::from_iter(objects_in(&self.from)?)[..] {
+            [id] if !self.from.join(KEYS_FILE).exists() => Ok(self.from.join(format!("{id}.sqlite"))),
             _ => anyhow::bail!(
-                "only a class's objects can be imported; for D1, use `wrangler d1 execute --file`, and for a backup, `leasehold revert`"
+                "{} is not the export of one D1 database; name an SQLite file",
+                self.from.display()
             ),
         }
     }
@@ -201,10 +223,23 @@ pub async fn upload(
     Ok(())
 }
 
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+/// `export` writes a namespace's folder inside the one that it is given.
+fn only_export_in(folder: &Path) -> Option<PathBuf> {
+    let [only] = &Vec::from_iter(fs::read_dir(folder).ok()?.flatten().take(2))[..] else { return None };
+    only.path().join(NAMES_FILE).exists().then(|| only.path())
+}
+
+pub async fn run(mut arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.target.read()?.client()?;
     let namespace: Resolved =
         client.call(Method::POST, &["data", "resolve"], json!(arguments.selection)).await?;
+    arguments.from = only_export_in(&arguments.from).unwrap_or(arguments.from);
+    if let (Some(Layout::Table { head_from_json, .. }), None) =
+        (Layout::of(namespace.kind), arguments.which.resolve(&namespace)?)
+    {
+        let table = Keys(&client, namespace.id);
+        return import_keys::run(&arguments.from, table, head_from_json, arguments.replace).await;
+    }
     let scratch = scratch_in(&std::env::temp_dir())?;
     let jobs = tokio::task::block_in_place(|| arguments.plan(&namespace, scratch.path()))?;
     let (total, sent) = (jobs.len(), Arc::new(AtomicU64::new(0)));

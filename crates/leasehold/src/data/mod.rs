@@ -10,6 +10,8 @@ pub mod erase;
 pub mod export;
 mod ids;
 pub mod import;
+mod import_keys;
+mod keys;
 pub mod locate;
 mod losses;
 mod meter;
@@ -122,6 +124,11 @@ struct Resolved {
 }
 
 impl Resolved {
+    /// Of the one object that a D1 database is.
+    fn database_id(&self) -> ObjectId {
+        self.signer().sign(ObjectId([0; 32]))
+    }
+
     fn wanted(&self, only: Option<ObjectId>) -> Wanted {
         Wanted { namespace: self.id, kind: self.kind, group: self.group, only }
     }

@@ -16,7 +16,7 @@ use leasehold_api::{Client, ClientError};
 use leasehold_backup::Source;
 use leasehold_bucket::BucketUrl;
 use leasehold_model::{Jurisdiction, Kind, ObjectId, ObjectKey};
-use leasehold_services::{Layout, PutBack, StoredKey, partition_ids};
+use leasehold_services::{Layout, StoredKey, partition_ids};
 use leasehold_storage::{Damage, Fault, Finding, ObjectInfo};
 use serde_json::json;
 
@@ -24,6 +24,7 @@ use super::{
     Resolved, Selection, by_suffix, cluster_in, ensure_own_backups, full_name,
     ids::{Unnamed, Which},
     import::{OBJECTS_AT_ONCE, upload},
+    keys::{Key, Keys},
     meter::shown,
     owner::Upload,
     place::Place,
@@ -33,8 +34,6 @@ use crate::cluster_file::Target;
 
 /// Keeps a request within the API's limit, whatever its keys hold.
 const REMOVALS_AT_ONCE: usize = 250;
-/// A URL holds 64 KiB. A node of 0.4.0 takes a head only there, and refuses a body that is longer than its value.
-const HEAD_BYTES_IN_URL: usize = 24 << 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -220,7 +219,7 @@ impl Revert {
         ensure_sound(&findings)?;
         ensure!(only.is_none() || !objects.is_empty(), "the backup has no such object");
         let mut newer = match Layout::of(self.live.kind) {
-            Some(Layout::Database { .. }) => BTreeSet::from([self.live.signer().sign(ObjectId([0; 32]))]),
+            Some(Layout::Database { .. }) => BTreeSet::from([self.live.database_id()]),
             _ if only.is_some() => BTreeSet::new(),
             _ => {
                 let bucket =
@@ -304,36 +303,29 @@ impl Revert {
             let key = ObjectKey { kind: self.live.kind, namespace: self.live.id, id };
             self.client.call::<u64>(Method::POST, &["data", "ticket"], json!(key)).await?;
         }
-        let path = ["data", "keys", &self.live.id.to_string(), "begin"];
-        Ok(self.client.call(Method::POST, &path, json!(only.as_slice())).await?)
+        Ok(Keys(&self.client, self.live.id).begin(only).await?)
     }
 
     async fn put(&self, ticket: u64, stored: StoredKey) -> Result<(), Fault> {
-        let (key, expires_ms) = (stored.key.clone(), stored.expires_ms);
-        let (head, rest) = stored.head.split_at(stored.head.len().min(HEAD_BYTES_IN_URL));
-        let (head, rest) = (hex::encode(head), rest.to_vec());
-        let put =
-            PutBack { ticket, key, head, head_in_body: rest.len() as u32, expires_ms, size: stored.size() };
-        let body =
-            reqwest::Body::wrap_stream(stream::iter([Ok(rest.into())]).chain(self.backup.value(stored)));
-        let (path, query) =
-            (["data", "keys", &self.live.id.to_string(), "put"], [("put", json!(put).to_string())]);
-        let sent = self.client.upload(&path, &query, body).await;
-        sent.map_err(|error| Fault::Unavailable(format!("key {:?}: {error}", put.key)))?;
+        let (name, head) = (stored.key.clone(), stored.head.to_vec().into());
+        let key = Key { name, head, expires_ms: stored.expires_ms, size: stored.size() };
+        let sent = Keys(&self.client, self.live.id).put(ticket, &key, self.backup.value(stored)).await;
+        sent.map_err(|error| Fault::Unavailable(format!("key {:?}: {error}", key.name)))?;
         self.put_back.update(|count| count + 1);
         Ok(())
     }
 
     async fn remove_all_but(&self, ticket: u64, kept: &HashSet<String>) -> Result<()> {
-        let (live, mut after) = (self.live.id.to_string(), Vec::new());
+        let (live, mut after) = (self.live.id.to_string(), None::<String>);
         loop {
-            let path = |action| ["data", "keys", &live, action];
-            let mut keys: Vec<String> = self.client.call(Method::POST, &path("list"), json!(after)).await?;
+            let mut keys = Keys(&self.client, self.live.id).list(after.as_deref()).await?;
             let Some(last) = keys.last() else { return Ok(()) };
-            after = vec![last.clone()];
+            after = Some(last.clone());
             keys.retain(|key| !kept.contains(key));
             for keys in keys.chunks(REMOVALS_AT_ONCE) {
-                self.client.call::<()>(Method::POST, &path("remove"), json!((ticket, keys))).await?;
+                self.client
+                    .call::<()>(Method::POST, &["data", "keys", &live, "remove"], json!((ticket, keys)))
+                    .await?;
                 self.removed.update(|count| count + keys.len() as u64);
             }
         }

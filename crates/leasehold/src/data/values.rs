@@ -17,12 +17,13 @@ use leasehold_backup::Source;
 use leasehold_model::{NamespaceId, ObjectId};
 use leasehold_services::{Layout, StoredKey, StoredPartition};
 use leasehold_storage::Fault;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use super::Resolved;
 
+pub const KEYS_FILE: &str = "keys.jsonl";
 const PAGE_KEYS: u32 = 256;
 const KEYS_AT_ONCE: usize = 4;
 
@@ -42,12 +43,13 @@ pub async fn for_each_key(
     }
 }
 
-#[derive(Serialize)]
-struct Line {
-    key: String,
-    file: String,
-    expires_ms: Option<u64>,
-    metadata: Option<Box<RawValue>>,
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Line {
+    pub key: String,
+    pub file: String,
+    pub expires_ms: Option<u64>,
+    pub metadata: Option<Box<RawValue>>,
 }
 
 pub struct Values<'a> {
@@ -99,7 +101,7 @@ impl<'a> Values<'a> {
     }
 
     fn metadata(&self, head: &[u8]) -> Option<Box<RawValue>> {
-        let Layout::Table { head_as_json } = Layout::of(self.namespace.kind)? else { return None };
+        let Layout::Table { head_as_json, .. } = Layout::of(self.namespace.kind)? else { return None };
         head_as_json(head)
     }
 
@@ -126,7 +128,7 @@ impl<'a> Values<'a> {
         for unlisted in self.files.borrow().keys().filter(|file| !listed.contains(file)) {
             fs::remove_file(self.folder.join(unlisted))?;
         }
-        let mut list = BufWriter::new(File::create(self.folder.join("keys.jsonl"))?);
+        let mut list = BufWriter::new(File::create(self.folder.join(KEYS_FILE))?);
         for line in &lines {
             writeln!(list, "{}", serde_json::to_string(line)?)?;
         }

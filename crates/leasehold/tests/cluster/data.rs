@@ -8,6 +8,7 @@ mod drills;
 mod files;
 mod golden;
 mod hazards;
+mod imports;
 mod in_place;
 mod late;
 mod links;

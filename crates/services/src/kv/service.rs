@@ -10,7 +10,7 @@ use leasehold_runtime::config::{self, Wiring};
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
-use super::{BULK_BYTES, Kv, KvWrites, ReadCache, news};
+use super::{BULK_BYTES, Kv, KvWrites, Put, ReadCache, news};
 use crate::{
     service::{Bound, Definition, Layout, Node, Service, data_routes},
     table::Table,
@@ -51,7 +51,7 @@ impl Service for Kv {
         Definition {
             name: "kv",
             offer: Offer { format: Format::FIRST, binding: Some(BINDING), resource: Some(&NAMESPACES) },
-            objects: vec![(KIND, Layout::Table { head_as_json })],
+            objects: vec![(KIND, Layout::Table { head_as_json, head_from_json })],
         }
     }
 
@@ -82,4 +82,16 @@ fn describe(namespace: &Namespace) -> Value {
 pub fn is_kv_write(binding: &Binding, method: &Method) -> bool {
     matches!(*method, Method::PUT | Method::DELETE)
         && binding.platform().is_some_and(|it| it.r#type == BINDING.name)
+}
+
+fn head_from_json(
+    key: &str,
+    json: Option<&RawValue>,
+    size: u64,
+) -> std::result::Result<bytes::Bytes, String> {
+    if crate::r2::head_from_json(key, json, size).is_ok() {
+        return Err("it was exported from an R2 bucket".into());
+    }
+    let put = Put { key, metadata: json.map(|it| it.get().as_bytes()), length: Some(size), ..Put::default() };
+    put.check(0, 0).map(|(head, _)| head).map_err(|error| error.message)
 }

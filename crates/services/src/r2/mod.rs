@@ -41,7 +41,7 @@ pub use self::{
     binding::fuzz,
     s3::{fuzz as fuzz_s3, fuzz_chunks},
 };
-pub(crate) use self::{digest::Digests, duties::Duties, outbox::Batch};
+pub(crate) use self::{digest::Digests, duties::Duties, outbox::Batch, service::head_from_json};
 use self::{
     digest::Expected,
     fault::Fault,

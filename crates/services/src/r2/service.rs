@@ -9,9 +9,15 @@ use leasehold_api::{
 use leasehold_model::{Format, Kind, Shares, catalog::Catalog};
 use leasehold_runtime::config::{Value, Wiring};
 use serde::Deserialize;
-use serde_json::{json, value::to_raw_value};
+use serde_json::{
+    json,
+    value::{RawValue, to_raw_value},
+};
 
-use super::{Duties, R2, calls, cors, lifecycle, notifications, outbox, public, s3, sites, uploads};
+use super::{
+    Duties, R2, calls, check_key, cors, head::Head, lifecycle, notifications, outbox, public, s3, sites,
+    uploads,
+};
 use crate::{
     service::{Bound, Definition, Layout, Node, Service, Site, data_routes},
     wire::{Error, Incoming, Result},
@@ -52,7 +58,7 @@ impl Service for R2 {
         Definition {
             name: "r2",
             offer: Offer { format: Format::FIRST, binding: Some(BINDING), resource: Some(&BUCKETS) },
-            objects: vec![(BUCKETS.kind, Layout::Table { head_as_json })],
+            objects: vec![(BUCKETS.kind, Layout::Table { head_as_json, head_from_json })],
         }
     }
 
@@ -99,4 +105,16 @@ impl Service for R2 {
             .merge(partitions.route::<uploads::ListParts>())
             .merge(partitions.route::<outbox::Sent>())
     }
+}
+
+pub fn head_from_json(
+    key: &str,
+    json: Option<&RawValue>,
+    size: u64,
+) -> std::result::Result<bytes::Bytes, String> {
+    let head = serde_json::from_str::<Head>(json.map_or("null", RawValue::get));
+    let mut head = head.map_err(|_| "its metadata is not that of an R2 object")?;
+    head.metadata = check_key(key).and(head.metadata.accept()).map_err(|fault| fault.to_string())?;
+    let refusal = || format!("its file has {size} bytes, and its metadata says {}", head.size);
+    (head.size == size).then(|| head.encode()).ok_or_else(refusal)
 }
