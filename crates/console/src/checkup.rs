@@ -60,7 +60,7 @@ impl Finding {
         Self { verdict: Verdict::Failure, fix: Some(fix.into()), ..Self::ok(subject, detail) }
     }
 
-    fn warn_unless(self, fine: bool, fix: &str) -> Self {
+    pub fn warn_unless(self, fine: bool, fix: &str) -> Self {
         if fine { self } else { Self { verdict: Verdict::Warning, fix: Some(fix.into()), ..self } }
     }
 

@@ -26,6 +26,7 @@ const FILES: &[(&str, &str)] = &files![
     "nodes.js",
     "phases.js",
     "plot.js",
+    "sales.js",
     "shards.js",
     "tables.js",
     "usage.js"

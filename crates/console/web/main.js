@@ -7,6 +7,7 @@ import { problemsOf, showHealth } from "./health.js";
 import { colourOf, processesOf, showNodes } from "./nodes.js";
 import { showPhases } from "./phases.js";
 import { plottedThrough, showPlots } from "./plot.js";
+import { sales, showSales } from "./sales.js";
 import { showShards, spotlight } from "./shards.js";
 import { showDeployments, showFunctions, showHistory, showHottest, showTenants } from "./tables.js";
 import { followUsage, showUsage } from "./usage.js";
@@ -67,6 +68,7 @@ function showTables() {
   showFunctions(figures, chosen.tenant, chosen.function);
   showDeployments(deployments, tenants.value ?? [], chosen.tenant, chosen.function);
   showHistory(history, chosen.function);
+  showSales();
   showUsage();
 }
 
@@ -116,7 +118,7 @@ function open() {
       showTables();
     });
   }
-  for (const feed of [cluster, figures, phases, roster, outages, tenants, deployments, history]) feed.restart();
+  for (const feed of [cluster, figures, phases, roster, outages, tenants, deployments, history, sales]) feed.restart();
   byId("usage-period").addEventListener("input", () => followUsage(chosen.tenant));
   followUsage(undefined);
   setInterval(showCondition, 500);

@@ -182,3 +182,17 @@ interface Culprit {
   share: number;
   phase: string;
 }
+
+interface Room {
+  tenant: string;
+  function: string;
+  at: string;
+  rate: number;
+  region: string;
+  request_cpu_ms: number;
+  measured_requests: number;
+  needed_cores: number;
+  other_sales_cores: number;
+  free_cores: number;
+  fits: boolean;
+}

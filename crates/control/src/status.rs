@@ -76,6 +76,12 @@ pub struct NodeStatus {
     /// The share of its cores that it and its processes use, smoothed, once it has said.
     #[serde(default)]
     pub cpu: Option<f64>,
+    /// How many cores it has, once it has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cores: Option<f64>,
+    /// Nodes that run on the same processors have the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub processors: Option<u64>,
     /// The age of the oldest write that its log has yet to save.
     pub log_lag_ms: u64,
     /// Its disk is full or hung.

@@ -3,11 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use leasehold_api::{Client, ClientError};
 use leasehold_bucket::{Bucket, BucketUrl};
 use leasehold_console::{Finding, Verdict, examine_bucket, examine_machine};
 use leasehold_model::Env;
 use leasehold_peer::Secret;
 use leasehold_runtime::{Options, Runtimes, StartError, Tools, Versions};
+use leasehold_usage::Room;
 
 use crate::{cluster_file::Target, table};
 
@@ -30,8 +32,12 @@ pub async fn run(Arguments { cluster, bucket, data, json }: Arguments) -> Result
     let mut findings = Vec::new();
     if cluster.is_given() {
         let fix = "check that a node runs, and the cluster file's api_url and api_token";
-        let answer = cluster.read()?.client()?.get(&["checkup"]).await.map_err(anyhow::Error::from);
-        findings = answer.unwrap_or_else(|error| vec![Finding::failure("api", format!("{error:#}"), fix)]);
+        let client = cluster.read()?.client()?;
+        let (answer, sales) = tokio::join!(client.get(&["checkup"]), try_sales(&client));
+        findings = match answer.map_err(anyhow::Error::from) {
+            Ok(checkup) => [checkup, sales].concat(),
+            Err(error) => vec![Finding::failure("api", format!("{error:#}"), fix)],
+        };
     } else {
         findings.extend(try_bucket(bucket).await);
         findings.push(try_sandbox().await?);
@@ -45,6 +51,23 @@ pub async fn run(Arguments { cluster, bucket, data, json }: Arguments) -> Result
     let failures = findings.iter().filter(|finding| finding.verdict == Verdict::Failure).count();
     ensure!(failures == 0, "{failures} of {} checks failed", findings.len());
     Ok(())
+}
+
+async fn try_sales(client: &Client) -> Vec<Finding> {
+    let judge = |room: Room| {
+        let fix = format!("add nodes to region {} before it opens", room.region);
+        Finding::ok("sale", format!("tenant {}: {room}", room.tenant)).warn_unless(room.fits, &fix)
+    };
+    match client.get::<Vec<Room>>(&["room"]).await {
+        Ok(rooms) => rooms.into_iter().map(judge).collect(),
+        // A node of an earlier release.
+        Err(ClientError::Refused { status, .. }) if status.is_client_error() => Vec::new(),
+        Err(error) => {
+            let finding =
+                Finding::ok("sale", format!("cannot tell whether announced sales have room: {error}"));
+            vec![finding.warn_unless(false, "mend what else is listed here, and run this again")]
+        }
+    }
 }
 
 async fn try_bucket(url: Option<BucketUrl>) -> Vec<Finding> {

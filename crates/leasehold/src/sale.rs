@@ -5,6 +5,7 @@ use axum::http::Method;
 use clap::Subcommand;
 use jiff::{SignedDuration, Timestamp};
 use leasehold_api::{Client, SaleInfo, TenantInfo};
+use leasehold_usage::Room;
 use serde_json::{Value, json};
 
 use crate::{cluster_file::Target, table};
@@ -24,7 +25,7 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Action {
-    /// Have a function spread and warm by the time that its crowd comes
+    /// Have a function spread and warm by the time that its crowd comes, and say whether there is room
     Announce {
         function: String,
         /// When the sale opens, with the zone's offset, such as 2030-05-17T10:00+02:00
@@ -50,6 +51,7 @@ enum Action {
 
 pub async fn run(Arguments { action, tenant, json, cluster }: Arguments) -> Result<()> {
     let (api, account) = account(&cluster, tenant).await?;
+    let is_cancelling = matches!(action, Action::Cancel { .. });
     let (outcome, sales): (_, Vec<SaleInfo>) = match action {
         Action::Announce { function, at, after, rate } => {
             let from_now =
@@ -68,10 +70,17 @@ pub async fn run(Arguments { action, tenant, json, cluster }: Arguments) -> Resu
     };
     if json {
         println!("{}", serde_json::to_string_pretty(&sales)?);
-    } else {
-        outcome.inspect(|outcome| println!("{outcome}:"));
-        let rows = sales.into_iter().map(|sale| [sale.function, sale.at, sale.rate.to_string()]);
-        table::print(["FUNCTION", "OPENS", "REQUESTS/S"], rows);
+        return Ok(());
+    }
+    outcome.inspect(|outcome| println!("{outcome}:"));
+    let rows = sales.iter().map(|sale| [sale.function.clone(), sale.at.clone(), sale.rate.to_string()]);
+    table::print(["FUNCTION", "OPENS", "REQUESTS/S"], rows);
+    if !is_cancelling {
+        let is_shown = |room: &&Room| sales.iter().any(|it| it.function == room.function && it.at == room.at);
+        match api.call_account::<Vec<Room>>(Method::GET, &account, &["room"], Value::Null).await {
+            Ok(rooms) => rooms.iter().filter(is_shown).for_each(|room| println!("{room}")),
+            Err(error) => eprintln!("warning: cannot tell whether there is room: {error}"),
+        }
     }
     Ok(())
 }

@@ -7,6 +7,7 @@
 //! | `writer` | Each node keeps putting its *slip* of the hour's totals so far |
 //! | `ledger` | One node of each bucket sums an old hour's slips. A reader takes those sums, and the slips that they lack |
 //! | `report` | The API |
+//! | `room` | Whether announced sales fit their regions, at what their tenants' requests have cost |
 //! | `sizes`, `folders` | What a group's objects hold, and what large values and assets do |
 //! | `quota` | One node for each group adds those up, and tells the catalog who is over the quota |
 
@@ -18,6 +19,7 @@ mod ledger;
 mod measure;
 mod quota;
 mod report;
+mod room;
 mod sizes;
 mod slip;
 #[cfg(test)]
@@ -39,6 +41,7 @@ use crate::{
 };
 pub use crate::{
     report::{Period, Query, Report, Row},
+    room::Room,
     slip::Use,
 };
 

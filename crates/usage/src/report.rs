@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use jiff::Timestamp;
 use leasehold_api::service::{ApiError, Call, Reply, Result, Routes, ensure, ok, tenant_named};
 use leasehold_bucket::{BucketError, identity::entry_key};
-use leasehold_model::{Format, TenantId};
+use leasehold_model::{Format, Share, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -76,11 +76,12 @@ impl Usage {
     pub fn routes(self: &Arc<Self>) -> Routes {
         let (usage, same) = (self.clone(), self.clone());
         let own = async move |call: Call, query| usage.answer(Some(call.tenant.id), query).await;
-        Routes {
+        let routes = Routes {
             account: Router::new().route("/usage", get(own)),
             operator: Router::new().route("/usage", get(async move |query| same.answer(None, query).await)),
             ..Routes::default()
-        }
+        };
+        routes.merge(self.room_routes())
     }
 
     async fn answer(&self, own: Option<TenantId>, query: Asked) -> Reply {
@@ -92,8 +93,7 @@ impl Usage {
             _ => tenant_named(&catalog, name).map(|tenant| tenant.id),
         };
         let only = own.map(Ok).or_else(|| query.tenant.as_ref().map(find)).transpose()?;
-        let busy = || ApiError::unavailable("too many reports of usage are being made; try again");
-        let _place = self.reports.take(own.unwrap_or(TenantId::OPERATORS), 1).ok_or_else(busy)?;
+        let _place = self.place_for_report(own)?;
         self.flush().await;
         let (ledgers, silent) = self.ledgers().await?;
         let mut report = query.run(&ledgers, only, self.env.wall_ms() / HOUR_MS).await?;
@@ -101,8 +101,13 @@ impl Usage {
         ok(report)
     }
 
+    pub(crate) fn place_for_report(&self, own: Option<TenantId>) -> Result<Share> {
+        let busy = || ApiError::unavailable("too many reports of usage are being made; try again");
+        self.reports.take(own.unwrap_or(TenantId::OPERATORS), 1).ok_or_else(busy)
+    }
+
     /// Those of the buckets that answer, and the claims of those that don't and that the operator has not given up.
-    async fn ledgers(&self) -> Result<(Vec<(Ledger, Listing)>, Vec<String>)> {
+    pub(crate) async fn ledgers(&self) -> Result<(Vec<(Ledger, Listing)>, Vec<String>)> {
         let (control, mut urls) = (self.buckets.control(), self.member.log_buckets());
         urls.retain(|url| url != control.url());
         let list = |bucket| async move {

@@ -85,7 +85,9 @@ const READ: &str = "
     GET ~/workers/dispatch/namespaces/{resource}/scripts/{script}/content
     GET ~/workers/dispatch/namespaces/{resource}/scripts/{script}/settings
     GET ~/workers/dispatch/namespaces/{resource}/scripts/{script}/secrets
+    GET ~/workers/durable_objects/namespaces/{namespace}/objects
     GET ~/sales
+    GET ~/room
     GET ~/audit
     GET ~/logs
     GET ~/usage
@@ -124,6 +126,7 @@ const READ: &str = "
     GET /operator/objects/{namespace}/{id}
     GET /operator/audit
     GET /operator/usage
+    GET /operator/room
     GET /operator/operators
     GET /operator/tenants
     GET /operator/tenants/{tenant}

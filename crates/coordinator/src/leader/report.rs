@@ -38,6 +38,8 @@ impl Leader {
                 shards,
                 load: load.into(),
                 cpu: self.usages.cores(node.incarnation).map(|cores| (used / cores).into()),
+                cores: self.usages.cores(node.incarnation).map(f64::from),
+                processors: self.usages.measured(node.incarnation).and_then(|measured| measured.processors),
                 log_lag_ms: lease.map_or(0, |lease| lease.health.log_lag.as_millis() as u64),
                 bad_disk: defect == Some(Defect::BadDisk),
                 defect,

@@ -120,7 +120,7 @@ impl Usages {
         self.nodes.get(&node).is_some_and(|it| it.full_since.is_some_and(|since| it.at - since >= FULL_FOR))
     }
 
-    fn measured(&self, node: Incarnation) -> Option<&Measured> {
+    pub fn measured(&self, node: Incarnation) -> Option<&Measured> {
         self.nodes.get(&node)?.measured.as_ref()
     }
 

@@ -70,3 +70,34 @@ async fn a_tenant_announces_lists_and_cancels_its_own_sales_within_its_limit() {
     refused(sale("cancel tallies").await, "has no announced sale");
     assert_eq!(listed().await, json!([]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_announcement_and_the_doctor_say_whether_there_is_room_at_the_measured_cost() {
+    let fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(Script::new("page", "export default { fetch: () => new Response() }")).await;
+    succeeds(fleet.run(&["tenant", "limits", "dev", "--sale-rate=2000000"]).await, "");
+    let announce = async |when, rate| printed(&fleet.run(&["sale", "announce", "page", when, rate]).await);
+    eventually("the node has said how many cores it has, and they are not full", async || {
+        let said = announce("--in=1h", "--rate=1").await;
+        succeeds(fleet.run(&["sale", "cancel", "page"]).await, "");
+        (said.contains("There is room") && said.contains("is assumed")).then_some(())
+    })
+    .await;
+
+    // Twice what one hour needs, since the hour may turn.
+    for _ in 0..100 {
+        join_all((0..20).map(|_| app.get_when_served("/"))).await;
+    }
+    assert!(announce("--in=9h", "--rate=900000").await.contains("NO ROOM"));
+    eventually("the requests are counted", async || {
+        succeeds(fleet.run(&["usage"]).await, "");
+        let said = printed(&fleet.run(&["sale", "list"]).await);
+        said.contains("as measured on").then_some(())
+    })
+    .await;
+    let beside = announce("--in=9h 5m", "--rate=1").await;
+    assert!(beside.contains("NO ROOM") && beside.contains("other sales need"), "{beside}");
+    assert!(!announce("--in=5h", "--rate=1").await.contains("other sales"));
+    let advice = printed(&fleet.run(&["doctor"]).await);
+    assert!(advice.contains("tenant dev: There is NO ROOM") && advice.contains("add nodes"), "{advice}");
+}
