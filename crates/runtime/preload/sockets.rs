@@ -10,7 +10,7 @@ use core::{
 };
 
 use crate::{
-    after_sending_part, before_polling, before_sending, heaps,
+    after_sending_part, before_polling, before_sending, heaps, upkeep,
     wakes::{self, Event},
 };
 
@@ -19,8 +19,10 @@ pub mod call {
     pub const WRITE: i64 = 1;
     pub const MPROTECT: i64 = 10;
     pub const WRITEV: i64 = 20;
+    pub const NANOSLEEP: i64 = 35;
     pub const SENDTO: i64 = 44;
     pub const SENDMSG: i64 = 46;
+    pub const FUTEX: i64 = 202;
     pub const EPOLL_CTL: i64 = 233;
     pub const EPOLL_PWAIT: i64 = 281;
 }
@@ -31,6 +33,8 @@ pub mod call {
     pub const EPOLL_PWAIT: i64 = 22;
     pub const WRITE: i64 = 64;
     pub const WRITEV: i64 = 66;
+    pub const FUTEX: i64 = 98;
+    pub const NANOSLEEP: i64 = 101;
     pub const SENDTO: i64 = 206;
     pub const SENDMSG: i64 = 211;
     pub const MPROTECT: i64 = 226;
@@ -129,6 +133,7 @@ unsafe extern "C" fn epoll_wait(
     timeout_ms: c_int,
 ) -> c_int {
     before_polling(timeout_ms != 0);
+    upkeep::before_polling();
     if timeout_ms != 0 {
         heaps::before_sleeping();
         wakes::before_sleeping();

@@ -1,4 +1,4 @@
-//! A process hears of room in a socket only when it waits for some.
+//! A process is woken only for work. It hears of room in a socket only when it waits for some.
 
 use std::{collections::BTreeSet, fs, time::Duration};
 
@@ -37,4 +37,29 @@ async fn room_is_awaited_only_while_a_reader_is_behind() {
         assert_eq!(text(unread).await.len(), LARGE);
         until_room_is_awaited(pid, false).await;
     }
+}
+
+/// Waits until the allocator's thread is sleeping for a time, or until it waits for work.
+async fn until_allocator_has_timer(pid: u32, has_timer: bool, meanwhile: impl AsyncFn()) {
+    let read = |thread: &fs::DirEntry, file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
+    let call = format!("{} ", if has_timer { libc::SYS_nanosleep } else { libc::SYS_futex });
+    for _ in 0..3000 {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        if threads.any(|it| read(&it, "comm") == "tcmalloc-bg\n" && read(&it, "syscall").starts_with(&call)) {
+            return;
+        }
+        meanwhile().await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    panic!("whether the allocator's thread has a timer never became {has_timer}");
+}
+
+#[tokio::test]
+async fn the_allocators_thread_runs_only_after_requests() {
+    let bench = Bench::new().await;
+    let version = bench.deploy(bench.script("export default { fetch: () => new Response() }")).await;
+    let pid = bench.process(version).await.pid();
+    until_allocator_has_timer(pid, false, async || ()).await;
+    until_allocator_has_timer(pid, true, async || drop(bench.get(version, "/").await)).await;
+    until_allocator_has_timer(pid, false, async || ()).await;
 }
