@@ -17,7 +17,7 @@ use leasehold_runtime::{Answer, Order, Process, RunError};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, oneshot},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 const MAX_BATCH: usize = 512;
@@ -125,12 +125,22 @@ impl Orders {
 
     pub fn watch(&self) -> Watching<'_> {
         self.watchers.fetch_add(1, Relaxed);
+        self.queued.notify_one();
         Watching(self)
     }
 
     fn count_answer(&self, is_check: bool) {
         let mut answers = self.answers.lock();
         *answers = Answers { checks: answers.checks + u64::from(is_check), all: answers.all + 1 };
+    }
+
+    /// Ends when a check may be due. A node has hundreds of quiet processes, so none of them has a short timer.
+    async fn until_doubt(&self, process: &Process, answered: Instant) {
+        if self.watchers.load(Relaxed) == 0 {
+            let enough = self.queue.lock().cpu_when_checked + CHECK_AFTER_CPU;
+            let left = CHECK_AFTER.checked_sub(answered.elapsed()).unwrap_or(CHECK_AFTER);
+            _ = timeout(left, process.until_cpu_time(enough)).await;
+        }
     }
 
     /// Sends the queue in order, as many in one request as have gathered, with a check behind them. Returns
@@ -155,7 +165,15 @@ impl Orders {
                     || answered.elapsed() >= CHECK_AFTER && has_run()
             };
             if orders.is_empty() && !(is_time && is_in_doubt()) {
-                _ = timeout_at(next_look, self.queued.notified()).await;
+                let look = async {
+                    self.until_doubt(process, answered).await;
+                    sleep_until(next_look).await;
+                };
+                tokio::select! {
+                    biased;
+                    () = self.queued.notified() => {}
+                    () = look => {}
+                }
                 continue;
             }
             orders.push(Order::Check);

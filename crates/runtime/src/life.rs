@@ -14,7 +14,7 @@ use leasehold_model::{Tally, catalog::Tenant, version::Version};
 use leasehold_sandbox::{Child, Manner};
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use tokio::io::AsyncWrite;
+use tokio::{io::AsyncWrite, sync::Notify};
 use tokio_util::{io::InspectWriter, sync::CancellationToken};
 
 use crate::{
@@ -151,6 +151,8 @@ pub(crate) struct Life {
     pub load_percent: AtomicU32,
     /// For how many ticks it has done no work.
     pub idle_ticks: AtomicU32,
+    /// Its [arrivals](Self::arrivals) when the measuring of delays last left it out for being quiet.
+    pub arrivals_at_rest: AtomicU64,
     tenants_cpu: Counter,
     functions_cpu: Counter,
     manner: Mutex<Manner>,
@@ -159,6 +161,8 @@ pub(crate) struct Life {
     pub heap_bytes: u64,
     limits: Limits,
     watch: Mutex<Watch>,
+    awaited_cpu_nanos: AtomicU64,
+    has_computed: Notify,
 }
 
 #[derive(Default)]
@@ -214,6 +218,7 @@ impl Life {
             traced_share: plan.traced_share,
             is_drill: plan.tenant.is_drill,
             idle_ticks: 0.into(),
+            arrivals_at_rest: 0.into(),
             has_stalled: false.into(),
             memory_bytes: NEW_PROCESS_BYTES.into(),
             load_percent: 0.into(),
@@ -225,6 +230,8 @@ impl Life {
             heap_bytes: u64::from(role.heap_mb(plan.tenant, is_roomy)) << 20,
             limits,
             watch: Mutex::default(),
+            awaited_cpu_nanos: u64::MAX.into(),
+            has_computed: Notify::new(),
         }
     }
 
@@ -259,6 +266,17 @@ impl Life {
         self.child.cpu_time().saturating_sub(self.watch.lock().cpu)
     }
 
+    /// Ends with the first round that finds it to have used this much CPU time in all. Only one task may wait.
+    pub async fn until_cpu(&self, cpu: Duration) {
+        loop {
+            self.awaited_cpu_nanos.store(cpu.as_nanos() as u64, Relaxed);
+            self.has_computed.notified().await;
+            if self.child.cpu_time() >= cpu {
+                return;
+            }
+        }
+    }
+
     /// How long its main thread has been ready and not running. A kernel that doesn't count that gives zero.
     fn time_without_a_core(&self) -> Duration {
         let stat =
@@ -279,12 +297,18 @@ impl Life {
         }
     }
 
-    /// One round of the watchdog. It blocks, but for a quiet process only on two system calls.
-    pub fn examine(&self, fairness: &Fairness) {
+    /// One round of the watchdog. It blocks, but for a quiet process only on one system call.
+    pub fn examine(&self, fairness: &Fairness, may_be_frozen: bool) {
         let mut watch = self.watch.lock();
         let cpu = self.child.cpu_time();
         let used = cpu.saturating_sub(std::mem::replace(&mut watch.cpu, cpu));
-        Tally::of(self.version.tenant).add_cpu(used);
+        if !used.is_zero() {
+            Tally::of(self.version.tenant).add_cpu(used);
+        }
+        if cpu >= Duration::from_nanos(self.awaited_cpu_nanos.load(Relaxed)) {
+            self.awaited_cpu_nanos.store(u64::MAX, Relaxed);
+            self.has_computed.notify_one();
+        }
         let load = used.div_duration_f32(TICK);
         if load > IDLE_LOAD {
             self.charge(fairness, used);
@@ -302,7 +326,8 @@ impl Life {
             watch.cpu_when_weighed = cpu;
         }
 
-        let sample = Sample { frozen: self.child.is_frozen(), ..self.sample(&mut watch, cpu) };
+        let sample =
+            Sample { frozen: may_be_frozen && self.child.is_frozen(), ..self.sample(&mut watch, cpu) };
         let verdict = watch.watchdog.judge(sample, &self.limits);
         self.carry_out(verdict, &mut watch);
     }

@@ -39,7 +39,7 @@ impl Meter {
         self.runtimes.core_delay()
     }
 
-    /// It makes two system calls for each process.
+    /// It makes a system call for each process.
     pub fn read(&mut self) -> Vec<ProcessUse> {
         let before = std::mem::take(&mut self.read);
         let lives = self.runtimes.pool.launcher.lives();

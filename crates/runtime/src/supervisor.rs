@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use leasehold_sandbox::Child;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::{
@@ -42,7 +43,8 @@ impl Rounds {
     fn tick(&mut self, pool: &Arc<Pool>) {
         let spent = pool.take_spent();
         let mut lives = pool.launcher.lives();
-        lives.iter().for_each(|life| life.examine(&pool.launcher.fairness));
+        let may_be_frozen = Child::is_any_frozen();
+        lives.iter().for_each(|life| life.examine(&pool.launcher.fairness, may_be_frozen));
         pool.launcher.fairness.review(&lives);
         pool.tend();
         pool.make_room(spent);

@@ -44,8 +44,12 @@ impl Unwatched {
         let _ = fs::write(format!("/proc/{}/oom_score_adj", self.pid.as_raw_pid()), "500");
         // Hundreds of busy processes must not keep the node from renewing its lease.
         self.yield_to_node(5);
+        let mut clock = 0;
+        // SAFETY: it writes only through the pointer that it is given.
+        let has_clock = unsafe { libc::clock_getcpuclockid(self.pid.as_raw_pid(), &raw mut clock) } == 0;
         // SAFETY: `self` owns the descriptor, and never replaces it.
-        Ok(Child(unsafe { AsyncFd::register_with_interest(self, Interest::READABLE) }?))
+        let watched = unsafe { AsyncFd::register_with_interest(self, Interest::READABLE) }?;
+        Ok(Child(watched, has_clock.then_some(clock)))
     }
 
     /// Makes the process so much nicer than the node.
@@ -78,7 +82,10 @@ impl Drop for Unwatched {
 }
 
 /// It is reaped only when dropped, so until then its pid names no other process.
-pub struct Child(AsyncFd<Unwatched>);
+pub struct Child(AsyncFd<Unwatched>, Option<libc::clockid_t>);
+
+const IS_FROZEN: WaitIdOptions =
+    WaitIdOptions::STOPPED.union(WaitIdOptions::NOHANG).union(WaitIdOptions::NOWAIT);
 
 impl Child {
     pub fn pid(&self) -> u32 {
@@ -104,20 +111,20 @@ impl Child {
 
     /// Whether a signal has stopped it.
     pub fn is_frozen(&self) -> bool {
-        self.0
-            .get_ref()
-            .wait(WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT)
-            .is_some()
+        self.0.get_ref().wait(IS_FROZEN).is_some()
+    }
+
+    /// The same of all this program's children, in one system call.
+    pub fn is_any_frozen() -> bool {
+        waitid(WaitId::All, IS_FROZEN).is_ok_and(|status| status.is_some())
     }
 
     /// The CPU time of all its threads.
     pub fn cpu_time(&self) -> Duration {
-        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
-        // SAFETY: each call writes only through the pointer that it is given.
-        unsafe {
-            if libc::clock_getcpuclockid(self.0.get_ref().pid.as_raw_pid(), &raw mut clock) == 0 {
-                libc::clock_gettime(clock, &raw mut time);
-            }
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        if let Some(clock) = self.1 {
+            // SAFETY: it writes only through the pointer that it is given.
+            unsafe { libc::clock_gettime(clock, &raw mut time) };
         }
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }

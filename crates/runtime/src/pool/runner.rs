@@ -9,14 +9,16 @@ use std::{
     any::Any,
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU8, AtomicUsize,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::{Notify, SetOnce};
 
 use super::{
     afterwork::Afterwork, notice::Notice, reception::Reception, scale::Backlog, seats::Purpose,
@@ -47,16 +49,21 @@ pub struct Runner {
     instances: AtomicUsize,
     /// The most that it has had. workerd keeps their memory, and uses it for later ones.
     most_instances: AtomicUsize,
-    /// Each of these implies those before it.
-    winding_down: CancellationToken,
-    retired: CancellationToken,
-    killed: CancellationToken,
+    /// The last [`Stage`] that it has reached. Every round and every request reads it, so it takes no lock.
+    stage: AtomicU8,
+    advanced: Notify,
+}
+
+/// Each implies those before it.
+#[derive(Clone, Copy)]
+enum Stage {
+    WindingDown = 1,
+    Retired,
+    Killed,
 }
 
 impl Runner {
     pub(super) fn new(role: Role) -> Arc<Self> {
-        let killed = CancellationToken::new();
-        let retired = killed.child_token();
         Arc::new(Self {
             role,
             added: Instant::now(),
@@ -75,10 +82,29 @@ impl Runner {
             expected: Arc::default(),
             instances: 0.into(),
             most_instances: 0.into(),
-            winding_down: retired.child_token(),
-            retired,
-            killed,
+            stage: 0.into(),
+            advanced: Notify::new(),
         })
+    }
+
+    fn advance_to(&self, stage: Stage) {
+        if self.stage.fetch_max(stage as u8, SeqCst) < stage as u8 {
+            self.advanced.notify_waiters();
+        }
+    }
+
+    fn has_reached(&self, stage: Stage) -> bool {
+        self.stage.load(SeqCst) >= stage as u8
+    }
+
+    async fn until(&self, stage: Stage) {
+        loop {
+            let advanced = self.advanced.notified();
+            if self.has_reached(stage) {
+                return;
+            }
+            advanced.await;
+        }
     }
 
     pub(super) fn started(&self) -> Option<&Process> {
@@ -185,41 +211,41 @@ impl Runner {
 
     /// Takes no more requests or objects, and retires once its requests have finished. So none of them loses a call.
     pub fn wind_down(&self) {
-        self.winding_down.cancel();
+        self.advance_to(Stage::WindingDown);
     }
 
     pub fn is_winding_down(&self) -> bool {
-        self.winding_down.is_cancelled()
+        self.has_reached(Stage::WindingDown)
     }
 
     pub async fn winding_down(&self) {
-        self.winding_down.cancelled().await;
+        self.until(Stage::WindingDown).await;
     }
 
     /// Takes no more calls, and ends once those in flight have.
     pub fn retire(&self) {
-        self.retired.cancel();
+        self.advance_to(Stage::Retired);
     }
 
     pub fn is_retired(&self) -> bool {
-        self.retired.is_cancelled()
+        self.has_reached(Stage::Retired)
     }
 
     pub async fn retired(&self) {
-        self.retired.cancelled().await;
+        self.until(Stage::Retired).await;
     }
 
     /// Ends it now, or as soon as it has started.
     pub fn kill(&self) {
-        self.killed.cancel();
+        self.advance_to(Stage::Killed);
         self.started().inspect(|process| process.kill());
     }
 
     pub fn is_killed(&self) -> bool {
-        self.killed.is_cancelled()
+        self.has_reached(Stage::Killed)
     }
 
     pub async fn killed(&self) {
-        self.killed.cancelled().await;
+        self.until(Stage::Killed).await;
     }
 }

@@ -19,7 +19,7 @@ use tokio::{runtime::Handle, sync::watch};
 
 use self::{
     cores::Cores,
-    processes::{Processes, Waits},
+    processes::{Processes, Waits, is_stirring},
 };
 use crate::{ProcessId, Runtimes, config::Role, launcher::Launcher};
 
@@ -65,7 +65,7 @@ impl Delays {
             let now = Instant::now();
             processes.look_at_probes(now);
             if now - last_round >= ROUND {
-                let Some(lives) = launcher.upgrade().map(|launcher| launcher.lives()) else { return };
+                let Some(lives) = launcher.upgrade().map(|it| it.lives_where(is_stirring)) else { return };
                 let waits = processes.round(&lives, now - std::mem::replace(&mut last_round, now), now);
                 let (cores, all) = (self.cores.delay(), self.cores.delay() + waits.mean);
                 let hosts =

@@ -17,6 +17,17 @@ use crate::{ProcessId, life::Life, probe::Probe};
 
 /// The mean is taken over at least this much weight, which 40 arrivals a second have.
 const LEAST_WEIGHT: f32 = 4.0;
+/// A process with no more weight than this, and no more of a core, can't be busy.
+const SLIGHT_WEIGHT: f32 = 0.1;
+const SLIGHT_LOAD_PERCENT: u32 = 10;
+/// In place of [`Life::arrivals_at_rest`], for one that is in every round.
+const WATCHED: u64 = u64::MAX;
+
+/// Whether a process belongs in the next round. Most of a node's don't.
+pub(super) fn is_stirring(life: &Life) -> bool {
+    life.arrivals() != life.arrivals_at_rest.load(Relaxed)
+        || life.load_percent.load(Relaxed) > SLIGHT_LOAD_PERCENT
+}
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -63,7 +74,10 @@ impl Processes {
         let (mut weights, mut waits) = (0.0, Duration::ZERO);
         for life in lives {
             let Some(socket) = life.socket.get() else { continue };
-            let mut watch = before.remove(&life.id).unwrap_or_default();
+            let mut watch = before.remove(&life.id).unwrap_or_else(|| Watch {
+                arrivals: life.arrivals_at_rest.swap(WATCHED, Relaxed),
+                ..Watch::default()
+            });
             watch.latch.set((watch.latch.delay().wait() + watch.unanswered) / 2, now);
             let is_busy = watch.is_busy(life, period);
             if !self.probes.contains_key(&life.id) {
@@ -74,7 +88,11 @@ impl Processes {
             let delay = watch.latch.delay();
             (weights, waits) = (weights + watch.weight, waits + delay.wait().mul_f32(watch.weight));
             delayed.extend((delay != Delay::default()).then_some((life.id, delay)));
-            self.watches.insert(life.id, watch);
+            if watch.cpu.is_some() || delay != Delay::default() || self.probes.contains_key(&life.id) {
+                self.watches.insert(life.id, watch);
+            } else {
+                life.arrivals_at_rest.store(watch.arrivals, Relaxed);
+            }
         }
         self.weight = weights;
         self.mean.set(waits.div_f32(weights.max(LEAST_WEIGHT)), now);
@@ -87,7 +105,8 @@ impl Watch {
     fn is_busy(&mut self, life: &Life, period: Duration) -> bool {
         let arrivals = life.arrivals();
         self.weight = self.weight / 2.0 + (arrivals - std::mem::replace(&mut self.arrivals, arrivals)) as f32;
-        let may_be_busy = self.weight > 0.1 || life.load_percent.load(Relaxed) > 10;
+        let may_be_busy =
+            self.weight > SLIGHT_WEIGHT || life.load_percent.load(Relaxed) > SLIGHT_LOAD_PERCENT;
         let cpu = may_be_busy.then(|| life.child.cpu_time());
         let before = std::mem::replace(&mut self.cpu, cpu);
         cpu.zip(before).is_some_and(|(cpu, before)| cpu.saturating_sub(before) > period / 2)
