@@ -2,16 +2,16 @@
 //! under way goes out in the next, so a busy connection makes few system calls.
 //!
 //! Two thirds of a call's round trips only tidy up after it, and nobody waits for those. They are
-//! kept back, to travel with the next call and wake no process of their own.
+//! kept back, to travel with the next call and wake no process of their own. journal/quiet-processes.md has the measurements.
 
-use std::{io, time::Duration};
+use std::{io, sync::LazyLock, time::Duration};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::Notify,
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::wire;
@@ -23,14 +23,26 @@ const KEPT_BYTES: usize = 64 << 10;
 
 /// How long bytes that can wait do so. They may run a disposer, or tell that a caller has left.
 const WAIT: Duration = Duration::from_millis(4);
-/// The same for bytes that only free memory. An idle object is put to sleep up to this much later. An object that made
-/// the call may seem to be at work meanwhile, so this is well within the time that a hand-over gives background work.
+/// The same for bytes that only free memory, of a call that is still open. An object that made the call may seem to be
+/// at work meanwhile, so this is well within the time that a hand-over gives background work.
 const LONG_WAIT: Duration = leasehold_objects::handover::CALL_GRACE.checked_div(4).unwrap();
+/// What is left of a call that is over waits this long for the process's next call, and then for the [next beat](beat_after).
+/// An idle object is put to sleep that much later.
+pub const KEPT: Duration = Duration::from_millis(750);
+const BEAT: Duration = KEPT.checked_div(3).unwrap();
+
+/// All of a node's connections have the same beats, so it wakes once for them, and their processes find their code in the caches.
+pub fn beat_after(time: Instant) -> Instant {
+    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let since_first = time.saturating_duration_since(*FIRST);
+    time + BEAT - Duration::from_nanos((since_first.as_nanos() % BEAT.as_nanos()) as u64)
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     #[default]
     Nothing,
+    Leftover,
     CanWaitLong,
     CanWait,
     Now,
@@ -72,6 +84,8 @@ impl Outbox {
         let filled = fill(&mut queue.bytes);
         if queue.closed {
             queue.bytes = BytesMut::new();
+        } else if queue.bytes.len() > KEPT_BYTES {
+            queue.urgency = Urgency::Now;
         } else if before < Urgency::Now {
             queue.urgency = before.max(urgency(&queue.bytes[length..]));
         }
@@ -87,6 +101,20 @@ impl Outbox {
         while self.queue.lock().urgency < urgency {
             self.filled.notified().await;
         }
+    }
+
+    /// Ends when what is queued has waited as long as it may.
+    async fn wait_for_company(&self) -> Option<()> {
+        if self.queue.lock().urgency == Urgency::Leftover {
+            timeout_at(beat_after(Instant::now() + KEPT), self.until(Urgency::CanWaitLong)).await.ok()?;
+        }
+        timeout(LONG_WAIT, self.until(Urgency::CanWait)).await.ok()?;
+        timeout(WAIT, self.until(Urgency::Now)).await.ok()
+    }
+
+    /// Sends whatever is queued.
+    pub fn hurry(&self) {
+        self.append(|_| Urgency::Now, |_| ());
     }
 
     pub fn is_empty(&self) -> bool {
@@ -111,10 +139,8 @@ impl Outbox {
     pub async fn write_to(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut batch = BytesMut::new();
         loop {
-            self.until(Urgency::CanWaitLong).await;
-            if timeout(LONG_WAIT, self.until(Urgency::CanWait)).await.is_ok() {
-                let _ = timeout(WAIT, self.until(Urgency::Now)).await;
-            }
+            self.until(Urgency::Leftover).await;
+            self.wait_for_company().await;
             {
                 let mut queue = self.queue.lock();
                 std::mem::swap(&mut batch, &mut queue.bytes);
@@ -175,6 +201,16 @@ mod tests {
             free();
             tidy();
             assert_eq!(next_write().await, (2 * one, WAIT));
+
+            let leave = || outbox.append(|_| Urgency::Leftover, |out| build::finish(out, 1, true));
+            leave();
+            let (length, waited) = next_write().await;
+            assert!(length == one && (KEPT..KEPT + 2 * BEAT).contains(&waited), "{waited:?}");
+            leave();
+            free();
+            assert_eq!(next_write().await, (2 * one, LONG_WAIT));
+            (0..=KEPT_BYTES / one).for_each(|_| leave());
+            assert_eq!(next_write().await.1, Duration::ZERO);
         };
         tokio::select! {
             () = check => {}

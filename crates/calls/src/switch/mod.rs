@@ -39,19 +39,19 @@ use tokio::{
     io::AsyncRead,
     net::UnixStream,
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep_until},
 };
 use tokio_util::io::poll_read_buf;
 
 use bridge::Bridge;
 pub use reception::{Arrival, Reception};
-use sessions::{KEPT, Purpose};
+use sessions::Purpose;
 use table::Table;
 
 use crate::{
     failure::Failure,
     line::{Carrier, Line, LineId},
-    outbox::{Outbox, Urgency},
+    outbox::{KEPT, Outbox, Urgency, beat_after},
     passing::StubTranslator,
     wire::{self, Frames, Malformed, Message, build, workerd::Recipient},
 };
@@ -136,9 +136,9 @@ impl Switch {
 
     fn edit_with_bridge<T>(&self, edit: impl FnOnce(&mut Table, &mut Bridge, &mut BytesMut) -> T) -> T {
         let (table, bridge) = &mut *self.state.lock();
-        let waits_long_up_to = Cell::new(Urgency::Nothing);
+        let (waits_long_up_to, long_wait) = (Cell::new(Urgency::Nothing), Cell::new(Urgency::Leftover));
         let urgency = |frames: &[u8]| match Urgency::of(frames) {
-            urgency if urgency <= waits_long_up_to.get() => urgency.min(Urgency::CanWaitLong),
+            urgency if urgency <= waits_long_up_to.get() => urgency.min(long_wait.get()),
             urgency => urgency,
         };
         self.outbox.append(urgency, |out| {
@@ -146,6 +146,9 @@ impl Switch {
             let edited = edit(table, bridge, out);
             bridge.intercept(table, out, start);
             let is_awaited = take(&mut table.is_awaited) || table.has_calling_objects;
+            if take(&mut table.is_for_open_line) {
+                long_wait.set(Urgency::CanWaitLong);
+            }
             waits_long_up_to.set(match (take(&mut table.only_acknowledges), is_awaited) {
                 (true, _) => Urgency::Now,
                 (false, false) => Urgency::CanWait,
@@ -160,7 +163,7 @@ impl Switch {
         let (switch, events) = (Arc::downgrade(self), port.events());
         self.edit(|table, _| (table.buffers, table.has_spans) = (port.buffers(), port.has_spans()));
         port.end_answered_calls_with(move || {
-            let switch = switch.upgrade().inspect(|switch| switch.expire_sessions(Instant::now()));
+            let switch = switch.upgrade().inspect(|switch| _ = switch.expire_sessions(Instant::now()));
             let switch = switch.filter(|switch| !switch.outbox.is_empty());
             OptionFuture::from(switch.map(async |switch| switch.ping().await)).map(drop).boxed()
         });
@@ -173,8 +176,8 @@ impl Switch {
         });
         tokio::select! {
             biased;
-            () = serve => {}
             () = self.end_unused_sessions() => {}
+            () = serve => {}
         }
     }
 
@@ -182,15 +185,17 @@ impl Switch {
         loop {
             self.called.notified().await;
             while !self.state.lock().0.sessions.is_empty() {
-                let then = Instant::now();
-                sleep(KEPT).await;
-                self.expire_sessions(then);
+                let beat = beat_after(Instant::now());
+                sleep_until(beat).await;
+                if self.expire_sessions(beat - KEPT) {
+                    self.outbox.hurry();
+                }
             }
         }
     }
 
-    fn expire_sessions(&self, then: Instant) {
-        self.edit(|table, out| table.expire_sessions(then, out));
+    fn expire_sessions(&self, then: Instant) -> bool {
+        self.edit(|table, out| table.expire_sessions(then, out))
     }
 
     /// Carries a caller's lines until the connection ends, and hands each new one to `arrive`.

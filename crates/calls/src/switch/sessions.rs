@@ -14,8 +14,6 @@
 //! A process writes only once it has done all that it can. So a session is lent only when the process has written about
 //! the object's latest new event, or a later one. journal/one-frame-each-way.md has the measurements.
 
-use std::time::Duration;
-
 use bytes::BytesMut;
 use foldhash::HashMap;
 use leasehold_model::ObjectId;
@@ -30,8 +28,6 @@ use crate::{
     },
 };
 
-/// A spare session ends once it has not been used for this long, and up to as long again. Its object sleeps that much later.
-pub const KEPT: Duration = Duration::from_millis(500);
 /// The spare sessions of one object, each of which takes a few KB in its process. Others end with their calls.
 const MOST_SPARE: usize = 256;
 

@@ -74,6 +74,8 @@ pub struct Table {
     pub has_spans: bool,
     /// Set when something is queued for a call that is not both plain and answered.
     pub is_awaited: bool,
+    /// Set when something is queued for a line whose far end may be waiting for more.
+    pub is_for_open_line: bool,
     /// Whether the callers are objects. Until one's call has ended it seems to have pending work, which a move waits for.
     pub has_calling_objects: bool,
     /// Set when all that is queued is the word that a whole response was taken.
@@ -162,9 +164,11 @@ impl Table {
         (self.last_line - self.sessions.heard()) as usize
     }
 
-    /// Ends the spare sessions that have not been used after `then`.
-    pub fn expire_sessions(&mut self, then: Instant, out: &mut BytesMut) {
+    /// Ends the spare sessions that have not been used after `then`, and says whether there were any.
+    pub fn expire_sessions(&mut self, then: Instant, out: &mut BytesMut) -> bool {
+        let before = out.len();
         self.sessions.expire(then, &mut self.index, out);
+        out.len() > before
     }
 
     /// Passes on a message from a process that is the callee on all lines.
@@ -285,6 +289,7 @@ impl Table {
             Ok(()) => self.close_if_due(line, out),
             Err(failure) => self.close(line, &failure, out),
         }
+        self.is_for_open_line |= self.lines.get(&line).is_some_and(|entry| entry.left.is_none());
     }
 
     fn try_send(&mut self, line: LineId, mut frames: Frames, out: &mut BytesMut) -> Result<(), Failure> {

@@ -290,7 +290,7 @@ impl Callee {
     }
 
     fn expire(&mut self) -> Vec<Message> {
-        parse(frame(|out| self.0.expire_sessions(Instant::now(), out)))
+        parse(frame(|out| _ = self.0.expire_sessions(Instant::now(), out)))
     }
 }
 
@@ -301,6 +301,19 @@ fn a_kept_session_serves_one_method_of_one_class_and_leaves_nothing_when_it_expi
     assert_eq!(calls.map(|(class, method)| callee.call_plainly(class, method)), [1, NEW_EVENT, NEW_EVENT, 1]);
     assert_eq!(callee.expire().len(), 3 * (NEW_EVENT - 1));
     assert!(callee.0.is_empty() && callee.0.sessions.is_empty());
+}
+
+#[test]
+fn the_end_of_an_answered_call_is_a_leftover_only_once_its_caller_waits_for_nothing() {
+    let mut callee = Callee::with_a_session();
+    let (line, _, sent) = callee.ask("Room", values::question("look", None));
+    callee.receive(frame(|out| build::empty_result(out, question(&sent[0]))));
+    let is_open_after = [2, 1].map(|finished| {
+        callee.0.is_for_open_line = false;
+        callee.send(line, frame(|out| build::finish(out, finished, true)));
+        callee.0.is_for_open_line
+    });
+    assert_eq!(is_open_after, [true, false]);
 }
 
 #[test]
