@@ -3,7 +3,7 @@
 //! A request passes through up to ten tasks of a few microseconds each. tokio wakes another thread whenever two
 //! are ready, and the wake-up and that core's cold caches cost more than the task. So these tasks wait in one
 //! queue, which tokio sees as a single task, the *runner*. A further runner starts, up to one a core, only when
-//! the task at the head has waited too long. Each rests when it finds the queue empty.
+//! the task at the head has waited too long. Each ends when it finds the queue empty.
 //!
 //! The node's own work, such as the log, renewals and hand-overs, has a lane of its own there, and waits for one step of
 //! tenants' work however much of that is ready. So a task for each request, call or connection belongs in the other lane.
@@ -20,7 +20,7 @@ use std::{
 use async_task::Runnable;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::{runtime::Handle, sync::Semaphore, task::coop::consume_budget};
+use tokio::{runtime::Handle, task::coop::consume_budget};
 
 /// Several times what waking a thread costs.
 const LONGEST_WAIT: Duration = Duration::from_micros(400);
@@ -75,8 +75,6 @@ struct Queue {
     most_runners: usize,
     longest_wait: Duration,
     state: Mutex<State>,
-    /// Each permit starts a runner that rests, which costs less than to spawn one.
-    starts: Semaphore,
 }
 
 #[derive(Default)]
@@ -85,10 +83,8 @@ struct State {
     ready: [VecDeque<(Runnable, Instant)>; 2],
     own_steps_in_a_row: usize,
     runners: usize,
-    /// The runners that have been started, and have yet to look for a task.
+    /// The runners that have been spawned, and have yet to look for a task.
     starting: usize,
-    /// These are not among the `runners`.
-    resting: usize,
 }
 
 impl State {
@@ -107,13 +103,7 @@ impl State {
 impl Queue {
     fn new(longest_wait: Duration) -> Self {
         let runtime = Handle::current();
-        Self {
-            most_runners: runtime.metrics().num_workers(),
-            runtime,
-            longest_wait,
-            state: Mutex::default(),
-            starts: Semaphore::new(0),
-        }
+        Self { most_runners: runtime.metrics().num_workers(), runtime, longest_wait, state: Mutex::default() }
     }
 
     fn spawn(&'static self, future: impl Future<Output: Send> + Send + 'static) {
@@ -152,10 +142,8 @@ impl Queue {
     fn add_runner(&'static self, mut state: MutexGuard<State>) {
         if state.runners < self.most_runners {
             (state.runners, state.starting) = (state.runners + 1, state.starting + 1);
-            let is_any_resting = state.resting > 0;
-            state.resting -= usize::from(is_any_resting);
             drop(state);
-            if is_any_resting { self.starts.add_permits(1) } else { drop(self.runtime.spawn(self.run())) }
+            self.runtime.spawn(self.run());
         }
     }
 
@@ -164,23 +152,19 @@ impl Queue {
         let task = state.next();
         state.starting -= usize::from(is_start);
         state.runners -= usize::from(task.is_none());
-        state.resting += usize::from(task.is_none());
         self.add_runner_if_behind(state, Instant::now);
         task
     }
 
     fn run(&'static self) -> BoxFuture<'static, ()> {
         Box::pin(async move {
-            loop {
-                let mut is_start = true;
-                while let Some(task) = self.pop(std::mem::take(&mut is_start)) {
-                    IS_IN_A_STEP.set(true);
-                    task.run();
-                    IS_IN_A_STEP.set(false);
-                    // This lets timers, sockets and tokio's own tasks have their turns.
-                    consume_budget().await;
-                }
-                self.starts.acquire().await.expect("it is never closed").forget();
+            let mut is_start = true;
+            while let Some(task) = self.pop(std::mem::take(&mut is_start)) {
+                IS_IN_A_STEP.set(true);
+                task.run();
+                IS_IN_A_STEP.set(false);
+                // This lets timers, sockets and tokio's own tasks have their turns.
+                consume_budget().await;
             }
         })
     }
