@@ -1,13 +1,14 @@
 //! The job of sealing and folding a dead node's log, which the leader does or hands to a node.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use leasehold_bucket::{BucketUrl, Buckets, OpenError};
-use leasehold_model::{Env, Epoch, Incarnation, Slot};
-use leasehold_storage::{EstateId, Known, settle};
+use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot};
+use leasehold_storage::{EstateId, Known, Prepared, prepare, settle};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Span, wire::Handover};
+use crate::{Span, timing::LONG_POLL, wire::Handover};
 
 /// How far each scribe has said that its shared logs are saved, by their numbers.
 pub type SharedLengths = BTreeMap<Incarnation, BTreeMap<u64, Slot>>;
@@ -18,7 +19,7 @@ pub fn notice_key(node: Incarnation) -> String {
     format!("changes/expired-{node}")
 }
 
-/// It is made only once the node's expiry is saved, and is safe to carry out any number of times.
+/// What the leader knows of a node whose log is to be settled.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settlement {
     pub node: Incarnation,
@@ -33,16 +34,51 @@ pub struct Settlement {
 }
 
 impl Settlement {
-    pub async fn carry_out(&self, env: &Env, buckets: &Buckets) -> Result<Handover, OpenError> {
-        let bucket = buckets.named(self.bucket.as_ref())?;
-        let held = self.held.iter().flat_map(|(span, epoch)| span.shards().map(|shard| (shard, *epoch)));
-        let held = Vec::from_iter(held);
+    fn held(&self) -> Vec<(ShardId, Epoch)> {
+        self.held.iter().flat_map(|(span, epoch)| span.shards().map(|shard| (shard, *epoch))).collect()
+    }
+
+    fn known(&self) -> Known {
         let sources =
             self.sources.iter().flat_map(|(span, source)| span.shards().map(|shard| (shard, source.clone())));
-        let known = Known { shared_lengths: self.shared_lengths.clone(), sources: sources.collect() };
-        Ok(Handover::new(
-            &held,
-            &settle(env, buckets, &bucket, self.node, &held, self.needed_slots, known).await,
-        ))
+        Known { shared_lengths: self.shared_lengths.clone(), sources: sources.collect(), prepared: None }
+    }
+}
+
+/// One process's part in settlements.
+#[derive(Clone)]
+pub struct Settler {
+    env: Env,
+    buckets: Buckets,
+    prepared: Arc<Mutex<BTreeMap<Incarnation, Prepared>>>,
+}
+
+impl Settler {
+    pub fn new(env: Env, buckets: Buckets) -> Self {
+        Self { env, buckets, prepared: Arc::default() }
+    }
+
+    /// Starts to read the logs of a node that is about to be expired. It may not be, so the result is soon dropped.
+    pub fn prepare(&self, job: Settlement) {
+        let Self { env, buckets, prepared } = self.clone();
+        let Ok(bucket) = buckets.named(job.bucket.as_ref()) else { return };
+        self.env.spawn(async move {
+            let (held, until) = (job.held(), env.now() + LONG_POLL);
+            let reading = prepare(&env, &buckets, &bucket, job.node, &held, job.needed_slots, job.known());
+            if let Ok(Some(read)) = env.timeout(LONG_POLL, reading).await {
+                prepared.lock().insert(job.node, read);
+                env.sleep_until(until).await;
+                prepared.lock().remove(&job.node);
+            }
+        });
+    }
+
+    /// Only once the node's expiry is saved. It is safe to do any number of times.
+    pub async fn carry_out(&self, job: &Settlement) -> Result<Handover, OpenError> {
+        let Self { env, buckets, prepared } = self;
+        let (bucket, held) = (buckets.named(job.bucket.as_ref())?, job.held());
+        let known = Known { prepared: prepared.lock().remove(&job.node), ..job.known() };
+        let estate = settle(env, buckets, &bucket, job.node, &held, job.needed_slots, known).await;
+        Ok(Handover::new(&held, &estate))
     }
 }

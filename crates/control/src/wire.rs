@@ -55,6 +55,8 @@ pub enum Request {
     Leads(Claim),
     /// From the leader to a node in the jurisdiction of a dead node's objects.
     Settle(Settlement),
+    /// The same, before that node is expired. One of 0.5.0 can't read this, and loses only time by it.
+    Prepare(Settlement),
     /// From the leader to a node, which says `Done` once its log bucket has taken a write.
     Probe,
     /// From the leader to a node, for its log bucket. One of 0.4.0 can't read this.

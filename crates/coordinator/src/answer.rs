@@ -51,7 +51,11 @@ impl Leadership {
             }
             Request::IsLatest(_) => Reply::NotLeader,
             // This address was a node's once.
-            Request::Leads(_) | Request::Settle(_) | Request::Probe | Request::Survey => Reply::NotLeader,
+            Request::Leads(_)
+            | Request::Settle(_)
+            | Request::Prepare(_)
+            | Request::Probe
+            | Request::Survey => Reply::NotLeader,
             Request::Join(term, node) => self.promptly(|leader, now| leader.join(now, term, node)).await,
             Request::Released(node, handover) => {
                 self.promptly(|leader, now| {

@@ -29,7 +29,7 @@ use super::{
     pinger::{Pinger, Reading},
     reached,
     recover::roots,
-    settling::settle_node,
+    settling::{prepare_settling, settle_node},
     snapshots::{Opening, compact},
     stamp,
     standbys::RollCall,
@@ -91,6 +91,9 @@ pub(super) async fn run(
                 }
                 Effect::Survey(bucket) => {
                     leadership.env.task(survey::survey(leadership.clone(), shared.transport.clone(), bucket))
+                }
+                Effect::Prepare(node) => {
+                    leadership.env.task(prepare_settling(leadership.clone(), shared.transport.clone(), node))
                 }
                 Effect::Settle { node, bucket, held } => {
                     let turns = settlings.entry(bucket.clone());

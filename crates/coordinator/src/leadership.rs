@@ -23,6 +23,7 @@ use super::{
     lengths::Lengths,
     reached,
     recover::{self, Recovered},
+    settling::Settlers,
     snapshots::{self, Opening},
     standbys::Standbys,
     stored::{Base, Entry, log_of},
@@ -45,6 +46,7 @@ pub(super) struct Leadership {
     pub everywhere: watch::Sender<StateVersion>,
     pub vouching: Vouching,
     pub uploads: Uploads,
+    pub settlers: Settlers,
     pub is_over: watch::Sender<bool>,
     /// A version that a node has applied and this leader doesn't have.
     pub missed: watch::Sender<Option<StateVersion>>,
@@ -136,6 +138,7 @@ pub(super) async fn lead(
         everywhere: watch::Sender::default(),
         vouching: Vouching::default(),
         uploads: Uploads::default(),
+        settlers: Settlers::new(env.clone(), shared.buckets.clone()),
         is_over: watch::Sender::default(),
         missed: watch::Sender::default(),
         wanted: Notify::new(),

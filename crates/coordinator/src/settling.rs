@@ -1,22 +1,27 @@
 //! Has a dead node's log sealed and folded. That takes some 25 round trips to its bucket, so a cluster with several
 //! regions leaves it to a neighbour of the dead node. The leader does it if there is none, or that one is slow.
+//! Whoever will do it reads the log while the node's lease runs out, which leaves about six.
 //!
 //! A log that may hold a jurisdiction's objects is read only by a node in that jurisdiction. If none is left it waits for one, and so do
 //! the other objects in it. It is the node's own jurisdictions that count, whatever it held: shared logs
 //! have its neighbours' commits too, and its own may have those of shards that it has just released.
 
 use std::{
+    collections::BTreeMap,
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use leasehold_bucket::{Backoff, Bucket, BucketUrl};
+use leasehold_bucket::{Backoff, Bucket, BucketUrl, Buckets};
 use leasehold_control::{
     Span, Standing,
-    settlement::{Settlement, notice_key},
+    settlement::{Settlement, Settler, notice_key},
     timing::{HEARTBEAT, LONG_POLL},
     wire::{Handover, Reply, Request},
 };
@@ -24,6 +29,7 @@ use leasehold_log::{first_answer, hedged};
 use leasehold_model::{
     Address, Env, Epoch, Incarnation, Jurisdiction, ShardId, Transport, flaw, record::Record,
 };
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::leadership::Leadership;
@@ -35,6 +41,72 @@ const CONTROL_HEAD_START: Duration = Duration::from_secs(2);
 /// How many nodes are asked at once whether they reach the store.
 const PROBED: usize = 16;
 
+/// How many neighbours are tried for the one that answers soonest.
+const RACED: usize = 3;
+
+pub(super) struct Settlers {
+    own: Settler,
+    /// The neighbour that is preparing each settlement.
+    preparing: Mutex<BTreeMap<Incarnation, Address>>,
+}
+
+impl Settlers {
+    pub fn new(env: Env, buckets: Buckets) -> Self {
+        Self { own: Settler::new(env, buckets), preparing: Mutex::default() }
+    }
+}
+
+fn settlement_of(
+    leadership: &Leadership,
+    node: Incarnation,
+    bucket: Option<BucketUrl>,
+    held: &[(ShardId, Epoch)],
+) -> Settlement {
+    let core = leadership.core.lock();
+    let sources = &core.leader.state().map.sources;
+    Settlement {
+        node,
+        bucket,
+        held: Span::gather_by(held.iter().copied()),
+        needed_slots: core.lengths.of(node),
+        shared_lengths: core.lengths.shared.clone(),
+        sources: Span::gather_by(held.iter().map(|(shard, _)| (*shard, sources.get(*shard)))),
+    }
+}
+
+/// With a neighbour, this also opens the connection, which from another region takes as long as the rest.
+pub(super) async fn prepare_settling(
+    leadership: Arc<Leadership>,
+    transport: Arc<dyn Transport>,
+    node: Incarnation,
+) {
+    let (env, Settlers { own, preparing }) = (&leadership.env, &leadership.settlers);
+    let (silent, held, mut neighbours) = {
+        let leader = &leadership.core.lock().leader;
+        let nodes = &leader.state().map.nodes;
+        preparing.lock().retain(|node, _| nodes.contains_key(node));
+        (nodes.get(&node).cloned(), leader.held_by(node), leader.neighbours_of(env.now(), node))
+    };
+    let Some(silent) = silent.filter(|it| it.jurisdictions.is_empty() && !held.is_empty()) else { return };
+    let settlement = settlement_of(&leadership, node, silent.log_bucket.clone(), &held);
+    let Some(first) = (env.random() as usize).checked_rem(neighbours.len()) else {
+        return own.prepare(settlement);
+    };
+    neighbours.rotate_left(first);
+    let ask = async |neighbour: &Address, request: Request| {
+        let answer = transport.call(neighbour, request.encode()).await.ok()?;
+        matches!(Reply::decode(&answer), Ok(Reply::Done)).then(|| neighbour.clone())
+    };
+    let choose = async {
+        let pings = neighbours[..RACED.min(neighbours.len())].iter();
+        let pings = FuturesUnordered::from_iter(Vec::from_iter(pings.map(|it| ask(it, Request::Ping))));
+        let quickest = pings.filter_map(std::future::ready).next().await?;
+        preparing.lock().insert(node, quickest.clone());
+        ask(&quickest, Request::Prepare(settlement)).await
+    };
+    _ = env.timeout(LONG_POLL, choose).await;
+}
+
 /// `turns` bounds the logs that the leader itself holds in memory.
 pub(super) async fn settle_node(
     leadership: &Leadership,
@@ -44,16 +116,8 @@ pub(super) async fn settle_node(
     bucket: Option<BucketUrl>,
     held: &[(ShardId, Epoch)],
 ) {
-    let (began, lengths) = (leadership.env.now(), leadership.core.lock().lengths.clone());
+    let (began, settlement) = (leadership.env.now(), settlement_of(leadership, node, bucket, held));
     let map = leadership.core.lock().leader.state().map.clone();
-    let settlement = Settlement {
-        node,
-        bucket,
-        held: Span::gather_by(held.iter().copied()),
-        needed_slots: lengths.of(node),
-        shared_lengths: lengths.shared,
-        sources: Span::gather_by(held.iter().map(|(shard, _)| (*shard, map.sources.get(*shard)))),
-    };
     let is_restricted = map.nodes.get(&node).is_some_and(|node| !node.jurisdictions.is_empty());
     let own_bucket = settlement.bucket.as_ref().filter(|_| is_restricted);
     let own_bucket = own_bucket.and_then(|url| leadership.buckets.named(Some(url)).ok());
@@ -67,7 +131,7 @@ pub(super) async fn settle_node(
         None => {
             let here = async {
                 let _turn = turns.acquire().await;
-                settlement.carry_out(&leadership.env, &leadership.buckets).await
+                leadership.settlers.own.carry_out(&settlement).await
             };
             let mut nearby = pin!(by_neighbour(leadership, transport, &settlement));
             let outcome = match leadership.env.timeout(HEAD_START, &mut nearby).await {
@@ -123,7 +187,11 @@ async fn by_neighbour(
     if settlement.held.is_empty() {
         return None;
     }
-    let neighbours = || leadership.core.lock().leader.neighbours_of(leadership.env.now(), settlement.node);
+    let prepared = leadership.settlers.preparing.lock().remove(&settlement.node);
+    let neighbours = || {
+        let all = leadership.core.lock().leader.neighbours_of(leadership.env.now(), settlement.node);
+        prepared.clone().filter(|it| all.contains(it)).map_or(all, |it| vec![it])
+    };
     Search::new(leadership, transport, settlement).ask_one(neighbours).await
 }
 

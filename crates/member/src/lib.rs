@@ -35,6 +35,7 @@ use bytes::Bytes;
 use leasehold_bucket::{BucketUrl, Buckets};
 use leasehold_control::{
     Node, Span, Standing,
+    settlement::Settler,
     state::{Map, StateVersion},
     test_write,
     timing::LONG_POLL,
@@ -122,6 +123,7 @@ struct Shared {
     config: NodeConfig,
     transport: Arc<dyn Transport>,
     link: Link,
+    settler: Settler,
     /// Locked while a view is made, so that views are published in order.
     holder: Mutex<Option<Holder>>,
     view: watch::Sender<Arc<View>>,
@@ -182,6 +184,7 @@ impl Member {
         let shared = Arc::new(Shared {
             follower: config.journal.clone().map(follow),
             link: Link::new(env.clone(), buckets.control().clone(), transport.clone()),
+            settler: Settler::new(env.clone(), buckets.clone()),
             env,
             buckets,
             config,
@@ -387,8 +390,12 @@ impl Member {
                 None => Reply::NotLeader,
             },
             Ok(Request::Settle(settlement)) => {
-                let handover = settlement.carry_out(&self.shared.env, &self.shared.buckets).await;
+                let handover = self.shared.settler.carry_out(&settlement).await;
                 handover.map_or_else(|cause| Reply::Unreadable(cause.to_string()), Reply::Settled)
+            }
+            Ok(Request::Prepare(settlement)) => {
+                self.shared.settler.prepare(settlement);
+                Reply::Done
             }
             Ok(Request::Probe) => {
                 let Shared { env, buckets, config, .. } = &*self.shared;

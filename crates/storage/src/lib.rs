@@ -36,7 +36,8 @@ pub use node::{
 };
 pub use packs::{IndexLimits, Unreachable};
 pub use recovery::{
-    Archive, Assignment, BackedUp, Checked, Descents, Estate, EstateId, Finding, Known, Portion, Problems,
-    Roots, Stage, SweepError, Swept, SweptBy, Tenure, Trace, Traces, erase_log, settle, sweep, unless_down,
+    Archive, Assignment, BackedUp, Checked, Descents, Estate, EstateId, Finding, Known, Portion, Prepared,
+    Problems, Roots, Stage, SweepError, Swept, SweptBy, Tenure, Trace, Traces, erase_log, prepare, settle,
+    sweep, unless_down,
 };
 pub use restore::ON_DEMAND_BYTES;

@@ -53,7 +53,7 @@ pub use swaps::StandIn;
 pub use wound_back::run_wound_back;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 69] = [
+pub const FLAWS: [(&str, &str); 70] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -91,6 +91,7 @@ pub const FLAWS: [(&str, &str); 69] = [
     ("early-grant", "a lease is granted before the leader has shown that it still leads"),
     ("early-expiry", "a node is expired while its lease runs"),
     ("deploy-skips-silent", "a deploy doesn't wait for a silent node that still serves its objects"),
+    ("prepared-end-unchecked", "what was read of a silent node's log counts though the log has grown since"),
     ("trusts-listing", "a log ends where its listing does"),
     ("trusts-404", "a dead node's file is lost as soon as it is not found"),
     ("no-second-mark", "a node without a lease trusts the store to refuse its put"),

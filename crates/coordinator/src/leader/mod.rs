@@ -62,6 +62,8 @@ pub(crate) const LONGEST_MOVE: Duration = Duration::from_secs(4);
 pub(crate) enum Effect {
     /// Try a write to this log bucket, and tell [`Leader::probed`]. It need not wait for the log.
     Probe(Option<BucketUrl>),
+    /// Have this silent node's logs read, in case it is expired. It need not wait for the log.
+    Prepare(Incarnation),
     /// Seal this node's log, and tell [`Leader::settled`].
     Settle { node: Incarnation, bucket: Option<BucketUrl>, held: Vec<(ShardId, Epoch)> },
     /// Read the traces in this bucket, and tell [`Leader::surveyed`].

@@ -11,7 +11,7 @@ use leasehold_control::{
     timing::SUSPICION,
     wire::{Handover, Load},
 };
-use leasehold_model::{Epoch, Format, Incarnation, Tick};
+use leasehold_model::{Epoch, Format, Incarnation, ShardId, Tick};
 
 use super::{
     Effect, Leader,
@@ -136,10 +136,13 @@ impl Leader {
         if self.puts_off_settling(node) {
             return;
         }
-        let runs = self.state.map.runs_of(node);
-        let held = runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch)));
         let bucket = self.state.map.nodes[&node].log_bucket.clone();
-        self.effects.push(Effect::Settle { node, bucket, held: held.collect() });
+        self.effects.push(Effect::Settle { node, bucket, held: self.held_by(node) });
+    }
+
+    pub fn held_by(&self, node: Incarnation) -> Vec<(ShardId, Epoch)> {
+        let runs = self.state.map.runs_of(node);
+        runs.flat_map(|(span, holding)| span.shards().map(move |shard| (shard, holding.epoch))).collect()
     }
 
     /// The node's [notice](leasehold_control::settlement::notice_key) is in its log bucket.

@@ -27,6 +27,7 @@ pub use estate::{Assignment, Estate, EstateId, load_indexes};
 pub use fall_back::BackedUp;
 pub use mend::inherit_or_mend;
 pub use portion::{Finding, Portion, Problems};
+pub use replay::prepared::{Prepared, prepare};
 pub use returned::read_settled_log;
 pub use settle::{Known, erase_log, settle};
 pub use sweep::{Roots, SweepError, Swept, sweep};

@@ -5,6 +5,7 @@
 //! objects that it touched, and those are marked as lost. With no such witness, all are.
 
 mod followed;
+pub(super) mod prepared;
 mod shared;
 
 use std::{collections::BTreeSet, sync::Arc};

@@ -6,11 +6,12 @@ use std::{
     sync::Arc,
 };
 
+use futures::future::OptionFuture;
 use leasehold_bucket::{Backoff, Bucket, Buckets, persist};
 use leasehold_log::SealedLog;
 use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot, flaw};
 
-use super::{Estate, EstateId, Home};
+use super::{Estate, EstateId, Home, Prepared, replay::prepared::Basis};
 use crate::{
     format::{Bequest, EarlierSources, Epochs, FileId, Framed, LogEnd, Loss, Manifest, Passed, Reach},
     holdings::Holdings,
@@ -29,13 +30,15 @@ const READINGS_OF_ALL_LOST: u32 = 60;
 
 type Sources = BTreeMap<ShardId, Option<EstateId>>;
 
-/// What the leader knows that helps when some of a dead node's files are lost.
+/// What else is known of a dead node. The leader's part helps when some of its files are lost.
 #[derive(Default)]
 pub struct Known {
     /// Each scribe's last [`Storage::shared_lengths`](crate::Storage::shared_lengths).
     pub shared_lengths: BTreeMap<Incarnation, BTreeMap<u64, Slot>>,
     /// The source with which each of the node's shards was assigned to it.
     pub sources: Sources,
+    /// What was read while the node's lease ran out.
+    pub prepared: Option<Prepared>,
 }
 
 /// Seals the incarnation's log and writes its estate. `assigned` is what the map says it owns, and
@@ -51,17 +54,32 @@ pub async fn settle(
     incarnation: Incarnation,
     assigned: &[(ShardId, Epoch)],
     reported: Slot,
-    Known { shared_lengths, mut sources }: Known,
+    Known { shared_lengths, mut sources, prepared }: Known,
 ) -> Estate {
     let files = Files::new(env.clone(), buckets.clone());
     let mut home = Home { shared_lengths, ..Home::new(&files, bucket, incarnation) };
     let assigned = Epochs::from_iter(assigned.iter().copied());
-    let log = home.log.clone().reaching(reported).seal().await;
-    let mut holdings = replay_until_sure(&mut home, &log, &assigned, &sources).await;
-    let (reached, passed) = (holdings.reached, holdings.passed.take());
-    let mut parties = std::mem::take(&mut holdings.parties).into_list();
-    parties.retain(|_| !flaw("settlement-forgets-list"));
-    let manifest = home.fold(bucket, holdings).await;
+    let prepared = prepared.filter(|it| it.basis.assigned == assigned);
+    let (basis, holdings) = prepared.map(|it| (it.basis, it.holdings)).unzip();
+    let seal = async {
+        let last_slot = basis.as_ref().and_then(Basis::last_slot);
+        let log = home.log.clone().reaching(reported).seen_at(last_slot).seal().await;
+        let holds = OptionFuture::from(basis.as_ref().map(|it| it.holds(&home, bucket, &log))).await;
+        (log, holds == Some(true))
+    };
+    // A pack counts only once an estate names it.
+    let early = OptionFuture::from(holdings.map(|holdings| home.bequeath(bucket, holdings)));
+    let ((log, holds), early) = futures::join!(seal, early);
+    let (Bequest { manifest, parties }, reached, passed) = match early.filter(|_| holds) {
+        Some(folded) => {
+            metrics::counter!("leasehold_settlements_prepared_total").increment(1);
+            folded
+        }
+        None => {
+            let holdings = replay_until_sure(&mut home, &log, &assigned, &sources).await;
+            home.bequeath(bucket, holdings).await
+        }
+    };
     let id = home.new_file();
     let lost = manifest.lost_shards();
     if !lost.is_empty() || manifest.losses.iter().any(|loss| loss.log() == Some(incarnation)) {
@@ -101,6 +119,13 @@ impl Home {
             left.extend(ended);
         }
         left
+    }
+
+    async fn bequeath(&self, bucket: &Bucket, mut holdings: Holdings) -> (Bequest, Reach, Option<Passed>) {
+        let (reached, passed) = (holdings.reached, holdings.passed.take());
+        let mut parties = std::mem::take(&mut holdings.parties).into_list();
+        parties.retain(|_| !flaw("settlement-forgets-list"));
+        (Bequest { manifest: self.fold(bucket, holdings).await, parties }, reached, passed)
     }
 
     /// Writes a replayed tail as a pack.

@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use leasehold_bucket::Store;
-use leasehold_model::{Address, CallError, Transport};
-use leasehold_storage::{OpenError, Storage, settle};
+use leasehold_log::SEAL_BYTES;
+use leasehold_model::{Address, CallError, Slot, Transport};
+use leasehold_storage::{OpenError, Prepared, Storage, settle};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{archive::contents, world::*};
@@ -261,4 +262,51 @@ async fn a_last_segment_that_is_put_back_brings_the_writes_that_only_scribes_had
     world.store.files.put(&last, sound).await.unwrap();
     sleep(seconds(15)).await;
     assert_eq!(heir.read(place(0, 4)).await, b"only with scribes");
+}
+
+/// Kills the owner, and gives an heir, with the round trips that the settlement took.
+async fn inherit(world: &World, owner: &TestNode, prepared: Option<Prepared>) -> (TestNode, u128) {
+    owner.storage.stop();
+    let began = Instant::now();
+    let (shards, heir) = (world.bury_with(owner, Slot(0), prepared).await, world.join());
+    world.assign(&heir, &shards);
+    (heir, began.elapsed().as_millis() / ROUND_TRIP.as_millis())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_settlement_takes_a_few_round_trips() {
+    let mut round_trips = Vec::new();
+    for prepares in [false, true] {
+        let (world, owner) = with_scribes().await;
+        write_through_scribes(&world, &owner).await;
+        owner.storage.stop();
+        let prepared = if prepares { world.prepare(&owner).await } else { None };
+        let (heir, took) = inherit(&world, &owner, prepared).await;
+        assert_eq!(heir.try_read(place(0, 4)).await.unwrap(), b"only with scribes");
+        round_trips.push(took);
+    }
+    println!("{round_trips:?}");
+    assert!(round_trips[1] <= 6 && round_trips[0] > 12, "{round_trips:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_settlement_has_what_was_confirmed_after_it_was_prepared() {
+    for store_loses_seals in [false, true] {
+        let (world, owner) = with_scribes().await;
+        write_through_scribes(&world, &owner).await;
+        // Until the owner's own log has those, and rests.
+        sleep(seconds(2)).await;
+        let (before, prepared) = (world.keys("logs/").await, world.prepare(&owner).await);
+        assert!(prepared.is_some());
+        if store_loses_seals {
+            // To a scribe, that is a store which ignores conditions.
+            let mut seals = world.store.files.list("shared/").await.unwrap();
+            seals.retain(|file| file.size == SEAL_BYTES);
+            world.store.files.delete(seals.into_iter().map(|file| file.key).collect()).await.unwrap();
+        }
+        owner.write(place(0, 0), b"later").await;
+        assert_eq!(world.keys("logs/").await == before, store_loses_seals);
+        let (heir, _) = inherit(&world, &owner, prepared).await;
+        assert_eq!(heir.try_read(place(0, 0)).await.unwrap(), b"later");
+    }
 }

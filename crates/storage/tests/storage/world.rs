@@ -20,7 +20,7 @@ use leasehold_model::{
 };
 use leasehold_storage::{
     Archive, Assignment, BackedUp, Barred, Change, Deposed, Estate, Finding, Known, OpenError, OpenObject,
-    Options, Portion, Roots, Storage, SweepError, Swept, settle, sweep,
+    Options, Portion, Prepared, Roots, Storage, SweepError, Swept, prepare, settle, sweep,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -315,6 +315,20 @@ impl World {
 
     /// `reported` is how long its last renewal said that its log was.
     pub async fn bury_as_reported(&self, node: &TestNode, reported: Slot) -> Vec<ShardId> {
+        self.bury_with(node, reported, None).await
+    }
+
+    pub async fn prepare(&self, node: &TestNode) -> Option<Prepared> {
+        let (Self { env, buckets, .. }, owned) = (self, self.owned_by(node));
+        prepare(env, buckets, buckets.control(), node.id, &owned, Slot(0), Known::default()).await
+    }
+
+    pub async fn bury_with(
+        &self,
+        node: &TestNode,
+        reported: Slot,
+        prepared: Option<Prepared>,
+    ) -> Vec<ShardId> {
         let (owned, map) = (self.owned_by(node), self.map.lock().shards.clone());
         let sources = owned.iter().map(|(shard, _)| (*shard, map[shard].1.source.clone()));
         self.record(
@@ -325,7 +339,7 @@ impl World {
                 node.id,
                 &owned,
                 reported,
-                Known { sources: sources.collect(), ..Known::default() },
+                Known { sources: sources.collect(), prepared, ..Known::default() },
             )
             .await,
         );

@@ -39,7 +39,7 @@ pub(super) use self::{
     hold_off::HoldOffs,
     patience::{Patience, few},
 };
-use super::Leader;
+use super::{Effect, Leader};
 
 /// The longest that a failed node's objects may stall.
 const LONGEST_STALL: Duration = Duration::from_secs(15);
@@ -87,6 +87,8 @@ pub(super) struct Health {
     reached_by: BTreeSet<Incarnation>,
     /// Whether its machine takes connections for it, if that has been tried since it was last heard.
     is_listening: Option<bool>,
+    /// Whether its settlement has been prepared since then.
+    is_prepared: bool,
     /// By how much its recent silences exceed the time between them.
     absence: Duration,
     /// By its own count, or else by its silences, which a bad link causes too.
@@ -116,7 +118,7 @@ impl Health {
     ) {
         let more = (self.absence + gap.min(EXPIRY)).min(MOST_ABSENCE);
         self.absence = if gap > SUSPICION { more } else { self.absence.saturating_sub(gap) };
-        (self.log_lag, self.is_listening) = (log_lag, None);
+        (self.log_lag, self.is_listening, self.is_prepared) = (log_lag, None, false);
         self.defect = defect.map(|defect| (defect, self.defect.map_or(now, |(_, since)| since)));
         let since = |peer| self.cannot_reach.get(peer).copied().unwrap_or(now);
         self.cannot_reach = peers.iter().map(|peer| (*peer, since(peer))).collect();
@@ -221,6 +223,9 @@ impl Leader {
                 self.leases.entry(node).and_modify(|lease| lease.dismissed = true);
                 self.settle(node);
             }
+            if is_suspect {
+                self.prepare_settlement(now, node);
+            }
             match (standing, verdict) {
                 (_, Verdict::Seal(Symptom::Silent)) => self.expire(now, node, "its lease ran out"),
                 (Some(Standing::Serving), Verdict::Drain(symptom)) if !is_suspect => {
@@ -233,6 +238,18 @@ impl Leader {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// It costs a tail's memory and its scribes' logs, so it is done only while few nodes are in trouble.
+    fn prepare_settlement(&mut self, now: Tick, node: Incarnation) {
+        let is_due = !self.leases[&node].health.is_prepared
+            && !self.patience.is_extended()
+            && self.is_failing(now, node)
+            && self.trusts_state();
+        if is_due {
+            self.leases.entry(node).and_modify(|lease| lease.health.is_prepared = true);
+            self.effects.push(Effect::Prepare(node));
         }
     }
 

@@ -273,6 +273,7 @@ impl World {
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Probe(bucket) => self.leader.probed(self.now, &bucket, self.bucket_is_up),
+            Effect::Prepare(_) => {}
             Effect::Settle { node, held, .. } => {
                 let runs = Span::gather_by(held).into_iter().map(|(span, epoch)| (span, epoch, None));
                 self.leader.settled(self.now, node, &Handover(runs.collect()));

@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use leasehold_bucket::Bucket;
 use leasehold_log::{Log, hedged};
 use leasehold_model::{Slot, flaw};
 
@@ -43,6 +44,10 @@ impl Framed for Kept {
 impl Kept {
     /// Where it lies beside an estate that has lost shards.
     pub const PART: u64 = LogEnd::PART + 1;
+
+    pub fn of_all(copies: Vec<LogCopy>) -> Self {
+        copies.into_iter().map(|copy| copy.kept).reduce(Self::merged).unwrap_or_default()
+    }
 
     pub fn merged(mut self, other: Self) -> Self {
         if flaw("shortest-copy") {
@@ -80,7 +85,7 @@ impl Kept {
 
 /// What one shared log holds of an owner.
 #[derive(Debug, PartialEq)]
-struct LogCopy {
+pub(super) struct LogCopy {
     id: SharedLogId,
     /// The slots below this one are accounted for.
     reach: Slot,
@@ -88,6 +93,13 @@ struct LogCopy {
 }
 
 wire_struct!(LogCopy { id, reach, kept });
+
+impl LogCopy {
+    /// `None` if its scribe has given the log up.
+    pub fn end(&self) -> Option<(SharedLogId, Slot)> {
+        (self.reach < Slot(u64::MAX)).then_some((self.id, self.reach))
+    }
+}
 
 /// Takes the place of [`Kept`] when the segment that names the owner's scribes can't be read.
 #[derive(Debug, PartialEq)]
@@ -126,6 +138,10 @@ impl Home {
         if roster.saver == Saver::Follower {
             return self.read_followers(roster).await;
         }
+        self.read_copies(roster, seals).await.map(Kept::of_all)
+    }
+
+    pub(super) async fn read_copies(&self, roster: &Roster, seals: bool) -> Result<Vec<LogCopy>, Fault> {
         let logs = roster.logs.iter().take(if flaw("one-scribe-read") { 1 } else { usize::MAX });
         let copies = try_join_all(logs.map(|(id, saved)| async move {
             let read = self.read_shared(*id, *saved, seals && !flaw("scribes-unsealed"));
@@ -138,14 +154,18 @@ impl Home {
             }
             read.await
         }));
-        Ok(copies.await?.into_iter().map(|copy| copy.kept).reduce(Kept::merged).unwrap_or_default())
+        copies.await
+    }
+
+    pub(super) fn shared_log(&self, bucket: &Bucket, id: SharedLogId, saved: Slot) -> Log {
+        let reported = self.shared_lengths.get(&id.scribe).and_then(|logs| logs.get(&id.number));
+        let saved = saved.max(reported.copied().unwrap_or_default());
+        Log::new(self.files.env.clone(), bucket.clone(), &id.folder()).reaching(saved)
     }
 
     async fn read_shared(&self, id: SharedLogId, saved: Slot, seals: bool) -> Result<LogCopy, Fault> {
         let (env, bucket) = (&self.files.env, self.files.buckets.named(self.bucket.as_ref())?);
-        let reported = self.shared_lengths.get(&id.scribe).and_then(|logs| logs.get(&id.number));
-        let saved = saved.max(reported.copied().unwrap_or_default());
-        let log = Log::new(env.clone(), bucket.clone(), &id.folder()).reaching(saved);
+        let log = self.shared_log(&bucket, id, saved);
         let end = if seals { log.seal().await.end() } else { log.current_end().await };
         let (mut kept, mut reach) = (self.read_below(&log, end).await?, end);
         // It is written before anything is deleted, so it is read last.
