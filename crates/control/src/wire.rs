@@ -32,6 +32,8 @@ pub enum Request {
     /// copy could bring back an incarnation whose log is sealed.
     Join(Term, Node),
     Renew(Renewal),
+    /// From a node's herald: its process has ended, and had sent no renewal with a higher number. A leader of 0.5.0 can't read this.
+    Died(Incarnation, u64),
     /// Answered at once, whatever the state of the log. It renews nothing.
     Hello,
     Released(Incarnation, Handover),
@@ -124,6 +126,9 @@ impl Record for Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     pub node: Incarnation,
+    /// It rises with each that the incarnation sends.
+    #[serde(default)]
+    pub number: u64,
     pub intent: Intent,
     pub applied: StateVersion,
     /// The highest format that the node reads.

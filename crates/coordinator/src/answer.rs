@@ -57,6 +57,11 @@ impl Leadership {
             | Request::Probe
             | Request::Survey => Reply::NotLeader,
             Request::Join(term, node) => self.promptly(|leader, now| leader.join(now, term, node)).await,
+            // The herald has only to be heard.
+            Request::Died(node, last_renewal) => {
+                self.decide(|leader, now| leader.died(now, node, last_renewal));
+                Reply::Done
+            }
             Request::Released(node, handover) => {
                 self.promptly(|leader, now| {
                     leader.released(now, node, &handover);

@@ -96,6 +96,8 @@ pub(super) async fn run(
                     leadership.env.task(prepare_settling(leadership.clone(), shared.transport.clone(), node))
                 }
                 Effect::Settle { node, bucket, held } => {
+                    // An expiry that came between ticks is in an earlier slot, and this one would wait for a heartbeat.
+                    leadership.wanted.notify_one();
                     let turns = settlings.entry(bucket.clone());
                     let turns = turns.or_insert_with(|| Arc::new(Semaphore::new(SETTLINGS_AT_ONCE))).clone();
                     let (leadership, transport) = (leadership.clone(), shared.transport.clone());

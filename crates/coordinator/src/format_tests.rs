@@ -74,6 +74,7 @@ fn claim() -> Claim {
 
 fn request() -> Request {
     Request::Renew(Renewal {
+        number: 0,
         node: NODE,
         intent: Intent::Drain,
         applied: StateVersion(8),

@@ -101,6 +101,9 @@ enum Command {
     /// Hold connections for the node that started this process
     #[command(hide = true, name = leasehold_annex::COMMAND)]
     Annex,
+    /// Tell the leader when the node that started this process has ended
+    #[command(hide = true, name = node::herald::COMMAND)]
+    Herald,
 }
 
 async fn run(command: Command) -> anyhow::Result<()> {
@@ -131,6 +134,7 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::AcceptLoss(arguments) => data::accept_loss::run(arguments).await,
         Command::AcceptCopy(arguments) => data::accept_copy::run(arguments).await,
         Command::Annex => Ok(leasehold_annex::serve().await?),
+        Command::Herald => unreachable!("it needs no runtime"),
         Command::ClusterFile(arguments) => cluster_file::run(arguments),
     }
 }
@@ -167,6 +171,9 @@ fn main() -> ExitCode {
         return if served.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }
     let outcome = config_file::parse::<Cli>().and_then(|cli| {
+        if matches!(cli.command, Command::Herald) {
+            return node::herald::serve();
+        }
         if matches!(cli.command, Command::Node(_) | Command::Coordinator(_)) {
             process::make_room_for_descriptors()?;
         }

@@ -58,7 +58,7 @@ pub use self::{
     missed::OutOfDate,
     requests::{CommitError, Unavailable},
     route::{Miss, NotHere, Owner, Patience, RouteError, Venue},
-    workload::{Heirs, Workload},
+    workload::{Heirs, LastWords, Workload},
 };
 use leasehold_model::record::Record;
 

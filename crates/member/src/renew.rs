@@ -23,7 +23,7 @@ use leasehold_control::{
 use leasehold_model::{GroupId, Incarnation};
 use leasehold_storage::{ShardLoad, Storage};
 
-use super::{Shared, Workload};
+use super::{LastWords, Shared, Workload};
 
 /// Longer than the usual time between two answers.
 const UNANSWERED: Duration = Duration::from_millis(800);
@@ -50,7 +50,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
         storage.end_lease();
         shared.awaited.send_replace(Default::default());
     };
-    loop {
+    for number in 0.. {
         if !surrendered && *shared.peers.surrendering.lock() == Some(node) {
             tracing::warn!(
                 "giving the lease up, since work of this node is saved on nodes that it can't reach"
@@ -64,6 +64,7 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             std::mem::take(&mut has_news) || shared.has_told_of_queue() || sent - load_taken >= REPORT_EVERY;
         let mut renewal = || Renewal {
             node,
+            number,
             intent: if surrendered { Intent::Surrender } else { *wish.borrow() },
             applied: *shared.applied.borrow(),
             reads: shared.config.reads,
@@ -91,6 +92,9 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             }),
         };
         let is_deaf = sent - last_answer > UNANSWERED && !surrendered;
+        if !is_deaf && let Some(leader) = leader.borrow().as_ref().map(|claim| claim.address.clone()) {
+            workload.leave_word(LastWords { leader, request: Request::Died(node, number) });
+        }
         let request = if is_deaf { Request::Hello } else { Request::Renew(renewal()) };
         let until = env.lease_now() + LEASE;
         in_flight.push(async move { (sent, until, link.ask(&request, ANSWER_LIMIT).await) });

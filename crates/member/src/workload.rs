@@ -10,11 +10,19 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use leasehold_control::wire::Usage;
+use leasehold_control::wire::{Request, Usage};
 use leasehold_model::{Address, GroupId, ShardId};
+use serde::{Deserialize, Serialize};
 
 /// The nodes that recalled shards are to go to, with the groups of each.
 pub type Heirs = BTreeMap<Address, BTreeSet<GroupId>>;
+
+/// What to tell the leader once the node's process has ended for certain, and not a moment sooner.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LastWords {
+    pub leader: Address,
+    pub request: Request,
+}
 
 /// What runs on a node's shards. By default it costs nothing, and needs no notice of a move.
 pub trait Workload: Send + Sync + 'static {
@@ -22,6 +30,9 @@ pub trait Workload: Send + Sync + 'static {
     fn usage(&self) -> Usage {
         Usage::default()
     }
+
+    /// Called before each renewal. It must not block.
+    fn leave_word(&self, _words: LastWords) {}
 
     /// Ends when some of its objects wait longer than this for cores and processes.
     fn until_objects_wait(&self, _over: Duration) -> BoxFuture<'_, ()> {

@@ -10,11 +10,12 @@ use bytes::Bytes;
 use leasehold_bucket::{Bucket, BucketUrl, Buckets, identity::enter_by};
 use leasehold_control::{Measured, Status};
 use leasehold_coordinator::{Coordinator, CoordinatorConfig};
-use leasehold_member::{Member, Miss, NodeConfig, Owner, RouteError};
+use leasehold_member::{LastWords, Member, Miss, NodeConfig, Owner, RouteError};
 use leasehold_model::{
     Address, CallError, Env, Format, GroupId, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, TenantId,
     Transport,
     catalog::{Edit, Tenant, Transaction},
+    record::Record,
 };
 use leasehold_storage::Options;
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use crate::{
     CutKind, ProcessId, Side, Sim, Weather,
     dice::{Dice, Stream},
+    executor::WORLD,
     followers::Journals,
     gauge::Gauge,
     history::History,
@@ -334,6 +336,22 @@ impl Cluster {
     pub fn freeze(&self, process: ProcessId) {
         self.network.frozen.lock().insert(process);
         self.sim.kill(process);
+    }
+
+    /// Ends a process on a machine that lives on, so that a node's herald speaks.
+    pub fn crash(self: &Arc<Self>, process: ProcessId) {
+        self.sim.kill(process);
+        self.last_words(process).into_iter().for_each(|words| self.herald(process, words));
+    }
+
+    pub(crate) fn last_words(&self, node: ProcessId) -> Option<LastWords> {
+        self.gauges.lock().get(&node)?.last_words.lock().clone()
+    }
+
+    /// Sends them from the machine of the process `from`.
+    pub(crate) fn herald(self: &Arc<Self>, from: ProcessId, LastWords { leader, request }: LastWords) {
+        let socket = Socket { cluster: Arc::downgrade(self), process: from };
+        self.sim.spawn(WORLD, async move { _ = socket.call(&leader, request.encode()).await });
     }
 
     /// Pauses a process together with its clocks, as a hypervisor can.

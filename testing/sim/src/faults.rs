@@ -228,12 +228,12 @@ impl Fault {
     }
 }
 
-/// Kills a process a few steps from now, so that it dies in the middle of something.
-async fn crash(cluster: &Cluster, dice: &Dice, process: ProcessId) {
+/// Kills a process a few steps from now, so that it dies in the middle of something. Half take their machines along.
+async fn crash(cluster: &Arc<Cluster>, dice: &Dice, process: ProcessId) {
     let sim = &cluster.sim;
     sim.pause(process, dice.within(0..40), LONGEST);
     sim.sleep(Duration::from_millis(300)).await;
-    sim.kill(process);
+    if dice.per_mille(500) { cluster.crash(process) } else { sim.kill(process) }
 }
 
 pub(crate) fn set_trap(cluster: &Cluster, dice: &Dice, wanted: bool, step: Step, sting: Sting) {

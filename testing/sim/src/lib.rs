@@ -53,7 +53,7 @@ pub use swaps::StandIn;
 pub use wound_back::run_wound_back;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 70] = [
+pub const FLAWS: [(&str, &str); 72] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -90,6 +90,11 @@ pub const FLAWS: [(&str, &str); 70] = [
     ("unsealed-term", "a new leader doesn't seal the last term"),
     ("early-grant", "a lease is granted before the leader has shown that it still leads"),
     ("early-expiry", "a node is expired while its lease runs"),
+    ("refusal-is-death", "a node is taken for dead once its port refuses the leader"),
+    (
+        "any-herald-counts",
+        "the herald of a copy of a machine is believed, though the original has renewed since",
+    ),
     ("deploy-skips-silent", "a deploy doesn't wait for a silent node that still serves its objects"),
     ("prepared-end-unchecked", "what was read of a silent node's log counts though the log has grown since"),
     ("trusts-listing", "a log ends where its listing does"),

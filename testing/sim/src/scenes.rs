@@ -35,6 +35,8 @@ pub enum Scene {
     SharedLogsSealed,
     /// An owner loses all but its scribes, the store last, and writes on
     OnlyScribesLeft,
+    /// An owner's machine is copied with its memory. The copy's node is killed while the original is paused and cut off
+    ClonedMachine,
     /// Shards move twice while their stragglers run. There is no fault, so none may be dropped
     TwoMoves,
     /// An heir dies while stragglers run. None may be dropped
@@ -71,6 +73,7 @@ impl Scene {
             "early-grant" => Some(Self::LeaderOnIsland),
             "sweep-asks-nobody" => Some(Self::ScribesSettledFirst),
             "no-second-mark" => Some(Self::SealOverwritten),
+            "any-herald-counts" | "refusal-is-death" => Some(Self::ClonedMachine),
             "any-log-counts" => Some(Self::SharedLogsSealed),
             "scribes-unsealed" => Some(Self::OnlyScribesLeft),
             "heir-ignores-list" | "second-move-forgets" | "takes-after-release" => Some(Self::TwoMoves),
@@ -103,7 +106,7 @@ impl Scene {
             let cluster = Cluster::start(sim.clone(), self.shape(seed)).await;
             // An unsaved write would hold the island's reads up, so there the writes begin later.
             let writes = match self {
-                Self::LeaderOnIsland => 0,
+                Self::LeaderOnIsland | Self::ClonedMachine => 0,
                 Self::StruckMove => sim.dice.pick(&[100, 600]),
                 _ => 600,
             };
@@ -135,9 +138,11 @@ impl Scene {
                 let fold_interval = Duration::from_millis(200);
                 Shape { storage: Options { fold_interval, fold_slots: 4, ..Options::default() }, ..usual }
             }
-            Self::StrayDenials | Self::LeaderOnIsland | Self::SealOverwritten | Self::MovesAmongFaults => {
-                usual
-            }
+            Self::StrayDenials
+            | Self::LeaderOnIsland
+            | Self::SealOverwritten
+            | Self::ClonedMachine
+            | Self::MovesAmongFaults => usual,
             Self::FollowersAmongFaults | Self::PowerLoss | Self::BestCopyLate | Self::SpoiledDisks => {
                 Shape { nodes: 3 + seed as usize % 3, has_followers: true, ..usual }
             }
@@ -211,6 +216,17 @@ impl Scene {
                     others.iter().for_each(|other| cut(process, Side::One(*other)));
                     writers.avoid(process);
                 }
+                sim.sleep(FAULT).await;
+                writers.stop();
+            }
+            Self::ClonedMachine => {
+                let copy = cluster.last_words(owner).expect("it has renewed");
+                sim.sleep(sim.dice.millis(600..2000)).await;
+                sim.pause(owner, 0, sim.dice.millis(0..1500));
+                cluster.cut_both_ways(Side::One(owner), Side::Everything, CutKind::Refuse, FAULT);
+                cluster.herald(cluster.network.attach(Side::Nodes, 0), copy);
+                let writers = Clients::start(cluster, 60, 1000);
+                writers.avoid(owner);
                 sim.sleep(FAULT).await;
                 writers.stop();
             }

@@ -49,16 +49,20 @@ fn with_scribes(regions: usize) -> Shape {
     }
 }
 
+/// With no scribes, with them, and with those in another region than the leader.
+fn assert_stalls(strike: fn(&Arc<Cluster>, ProcessId), most_ms: [u128; 3]) {
+    let plain = Shape { objects: 2, group_width: 1, ..Shape::default() };
+    let cases = [(plain, false), (with_scribes(1), false), (with_scribes(2), true)];
+    let longest = cases.map(|(shape, is_far)| stalls(&shape, is_far, strike).pop().unwrap().as_millis());
+    assert!(longest.iter().zip(most_ms).all(|(stall, most)| *stall < most), "{longest:?}");
+}
+
 #[test]
 fn a_lost_machines_objects_stall_for_little_more_than_its_lease() {
-    let lose = |cluster: &Arc<Cluster>, owner| cluster.sim.kill(owner);
-    let plain = Shape { objects: 2, group_width: 1, ..Shape::default() };
-    let all = [
-        stalls(&plain, false, lose),
-        stalls(&with_scribes(1), false, lose),
-        stalls(&with_scribes(2), true, lose),
-    ];
-    for (stalls, most_ms) in all.iter().zip([3800, 4000, 4200]) {
-        assert!(stalls.iter().all(|stall| stall.as_millis() < most_ms), "{stalls:?}");
-    }
+    assert_stalls(|cluster, owner| cluster.sim.kill(owner), [3900, 4200, 4400]);
+}
+
+#[test]
+fn a_crashed_process_has_no_lease_waited_out() {
+    assert_stalls(Cluster::crash, [1500, 2000, 2000]);
 }

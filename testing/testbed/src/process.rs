@@ -87,10 +87,10 @@ impl Process {
         }
     }
 
-    /// SIGKILL to the family. The parent is stopped first, so it sees no child die and starts no more.
+    /// SIGKILL to the family. The parent is stopped first and killed last, so neither it nor a child sees the other die.
     pub fn kill(self) {
         self.signal(Signal::STOP);
-        self.family().into_iter().for_each(|process| process.signal(Signal::KILL));
+        self.family().into_iter().rev().for_each(|process| process.signal(Signal::KILL));
     }
 
     /// SIGSTOP to the family. Sockets stay open.

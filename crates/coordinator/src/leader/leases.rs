@@ -1,7 +1,8 @@
 //! Grants leases, and ends them.
 //!
 //! A node is expired only once it can't be answering reads on its lease: [`EXPIRY`] after its last
-//! renewal arrived, as long after the last leader could have taken one, or when it says that it has stopped.
+//! renewal arrived, as long after the last leader could have taken one, when it says that it has stopped, or when
+//! its [death](super::deaths) is proved.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,6 +17,7 @@ use leasehold_model::{Address, Format, GroupId, Incarnation, Tick};
 
 use super::{
     Leader,
+    deaths::Renewals,
     health::{Health, Verdict, few},
 };
 
@@ -30,6 +32,7 @@ pub(super) struct Lease {
     /// Until then, for how long earlier leaders had not heard it. That shortens the leader's patience
     /// with it, and never the wait for its lease.
     pub earlier_silence: Duration,
+    pub renewals: Renewals,
     pub applied: StateVersion,
     /// The highest format that it reads, once it has said so in this term.
     pub reads: Option<Format>,
@@ -92,6 +95,7 @@ impl Leader {
     pub fn renew(&mut self, now: Tick, renewal: Renewal) -> Reply {
         let Renewal {
             node,
+            number,
             intent,
             applied,
             reads,
@@ -111,6 +115,7 @@ impl Leader {
         }
         let was_serving = self.leases.contains_key(&node) && self.is_vouched_for(now, node);
         let Some(lease) = self.leases.get_mut(&node) else { return Reply::Expired };
+        lease.renewals.hear(now, number);
         if intent == Intent::Surrender {
             self.expire(now, node, "it gave its lease up");
             return Reply::Expired;

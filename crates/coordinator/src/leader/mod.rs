@@ -6,6 +6,7 @@
 //! take effect, and proves for each answer that no successor had yet sealed this term.
 
 mod buckets;
+mod deaths;
 mod descent;
 mod doubt;
 mod faults;

@@ -7,6 +7,7 @@ mod defects;
 mod disk;
 mod folder;
 mod heirs;
+pub mod herald;
 mod journal;
 mod machines;
 mod old_code;
@@ -21,6 +22,7 @@ mod workload;
 
 use std::{sync::Arc, time::Duration};
 
+use anyhow::Context;
 use futures::{FutureExt, future::OptionFuture};
 use leasehold_api::Api;
 use leasehold_assets::Assets;
@@ -39,7 +41,7 @@ use leasehold_services::Services;
 use leasehold_usage::Usage;
 pub use settings::Arguments;
 
-use self::{backend::Bindings, ports::Ports, workload::NodeWorkload};
+use self::{backend::Bindings, herald::Herald, ports::Ports, workload::NodeWorkload};
 use crate::process::{Process, Role, admin_router, follow_acceptances, record_metrics, stop_signal};
 
 const ASSET_CACHE_BYTES: u64 = 128 << 20;
@@ -86,8 +88,11 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     }
     let objects = Objects::start(member.clone(), runtimes.clone(), objects).await?;
     let acme = start_acme(&settings, ports.certificates.clone(), &process, &member).await;
+    let herald =
+        (!settings.dev).then(|| Herald::start(&settings.process, &process, addresses.peer_listen.ip()));
+    let herald = herald.transpose().context("cannot start the node's herald")?;
     // Only a node that has shown that it can run code and save its writes may be given shards.
-    member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone()));
+    member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone(), herald));
     tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
     tokio::spawn(old_code::stop_while_left_behind(member.clone(), runtimes.clone()));
     tokio::spawn(sales::keep_warm(process.env.clone(), member.clone(), runtimes.clone(), objects.clone()));

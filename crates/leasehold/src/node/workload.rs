@@ -8,33 +8,41 @@ use futures::{
     stream::BoxStream,
 };
 use leasehold_control::Usage;
-use leasehold_member::{Heirs, Member, Workload};
+use leasehold_member::{Heirs, LastWords, Member, Workload};
 use leasehold_model::ShardId;
 use leasehold_objects::Objects;
 use leasehold_peer::Peers;
 use leasehold_runtime::Runtimes;
 use tokio::sync::watch;
 
-use super::{heirs::until_warm, usage::Gauge};
+use super::{heirs::until_warm, herald::Herald, usage::Gauge};
 
 pub struct NodeWorkload {
     peers: Peers,
     runtimes: Runtimes,
     objects: Objects,
     member: Member,
+    herald: Option<Herald>,
     gauge: Mutex<Gauge>,
     /// Whether the leader may be moving shards away to relieve it, as of its last report.
     is_strained: watch::Sender<bool>,
 }
 
 impl NodeWorkload {
-    pub fn new(member: &Member, peers: Peers, runtimes: Runtimes, objects: Objects) -> Self {
+    pub fn new(
+        member: &Member,
+        peers: Peers,
+        runtimes: Runtimes,
+        objects: Objects,
+        herald: Option<Herald>,
+    ) -> Self {
         let gauge = Gauge::new(runtimes.clone()).into();
         Self {
             peers,
             runtimes,
             objects,
             member: member.clone(),
+            herald,
             gauge,
             is_strained: watch::Sender::default(),
         }
@@ -42,6 +50,10 @@ impl NodeWorkload {
 }
 
 impl Workload for NodeWorkload {
+    fn leave_word(&self, words: LastWords) {
+        self.herald.iter().for_each(|herald| herald.tell(&words));
+    }
+
     fn usage(&self) -> Usage {
         let catalog = self.member.catalog();
         let measured = self.gauge.lock().ok().map(|mut gauge| gauge.read(&catalog));

@@ -143,6 +143,10 @@ impl Settings {
         Ok((Process { env, name, buckets, secret, address, peers, credentials, mark }, listener))
     }
 
+    pub fn secrets(&self) -> (String, Option<String>) {
+        (self.secret.clone(), self.other_secret.clone())
+    }
+
     pub fn announce(&self, addresses: &Announcement) -> anyhow::Result<()> {
         self.announce.as_ref().map_or(Ok(()), |path| write_json(path, addresses))
     }

@@ -69,7 +69,10 @@ pub struct Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 pub enum Action {
+    /// With its children, as when the machine is lost.
     Kill,
+    /// Its own process alone, so that a node's herald tells the leader.
+    Crash,
     Pause,
     Resume,
     Drain,
@@ -83,7 +86,7 @@ impl FromStr for Fault {
     fn from_str(text: &str) -> Result<Self> {
         let words = <[&str; 3]>::try_from(Vec::from_iter(text.splitn(3, ':')));
         let [second, action, host] = words.ok().context("it must be SECOND:ACTION:HOST")?;
-        let unknown = |_| anyhow!("the action must be kill, pause, resume, drain or start");
+        let unknown = |_| anyhow!("the action must be kill, crash, pause, resume, drain or start");
         Ok(Self {
             second: second.parse()?,
             action: Action::from_str(action, true).map_err(unknown)?,

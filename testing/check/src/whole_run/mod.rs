@@ -53,7 +53,7 @@ pub struct WholeRun {
     store_data: Option<PathBuf>,
     #[command(flatten)]
     sale: Sale,
-    /// At a second of the load, kill, pause, resume, drain or start a host's servers. A spare waits to be started
+    /// At a second of the load, kill, crash, pause, resume, drain or start a host's servers. A spare waits to be started
     #[arg(long = "fault", value_name = "SECOND:ACTION:HOST")]
     faults: Vec<Fault>,
     /// Give up if the load has not begun after this long

@@ -112,13 +112,16 @@ impl<'a> Servers<'a> {
             for (machine, child) in &self.servers {
                 let child = &mut *child.lock().await;
                 let signal = match fault.action {
-                    Action::Kill => Signal::KILL,
+                    Action::Kill | Action::Crash => Signal::KILL,
                     Action::Pause => Signal::STOP,
                     Action::Resume => Signal::CONT,
                     Action::Drain | Action::Start => Signal::TERM,
                 };
                 // It has no id once it has been waited for, so no other process can get the signal.
                 if let Some(pid) = child.as_ref().and_then(|child| Pid::from_raw(child.id()? as i32)) {
+                    if fault.action == Action::Kill {
+                        kill_children(pid)?;
+                    }
                     kill_process(pid, signal)?;
                     if signal == Signal::TERM {
                         // A paused server can't drain.
@@ -144,4 +147,16 @@ impl<'a> Servers<'a> {
             }
         }
     }
+}
+
+/// The parent is stopped first, so it starts no more, and reaps none whose id another process could then get.
+fn kill_children(parent: Pid) -> Result<()> {
+    kill_process(parent, Signal::STOP)?;
+    for thread in std::fs::read_dir(format!("/proc/{}/task", parent.as_raw_nonzero()))?.flatten() {
+        let children = std::fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        for child in children.split_whitespace().filter_map(|id| Pid::from_raw(id.parse().ok()?)) {
+            _ = kill_process(child, Signal::KILL);
+        }
+    }
+    Ok(())
 }

@@ -15,7 +15,7 @@ use leasehold_control::{
     EXPIRY, Standing,
     timing::{RENEW_EVERY, SUSPICION},
 };
-use leasehold_model::{Address, Incarnation, Tick};
+use leasehold_model::{Address, Incarnation, Tick, flaw};
 
 use super::patience::{LONGEST_IN_OVERLOAD, SHORTEST};
 use crate::leader::{Leader, leases::Lease};
@@ -66,6 +66,9 @@ impl Leader {
     pub fn knocked(&mut self, Silence { node, since }: Silence, is_listening: bool) {
         if let Some(lease) = self.leases.get_mut(&node).filter(|lease| lease.heard == since) {
             lease.health.is_listening = Some(is_listening);
+            if !is_listening && flaw("refusal-is-death") {
+                self.expire(self.last_tick, node, "its port is closed");
+            }
         }
     }
 

@@ -130,3 +130,28 @@ fn a_leader_that_hears_nobody_makes_way_soon_however_many_did_before_it() {
         assert!(world.resignations > before);
     }
 }
+
+#[test]
+fn a_heralds_word_counts_only_if_it_has_the_one_line_of_renewals() {
+    let (mut world, node) = (World::split_over(3), World::nth(0));
+    let is_believed = |world: &mut World, last_renewal| {
+        world.leader.died(world.now, node, last_renewal);
+        !world.map().is_live(node)
+    };
+    let last_renewal = |world: &World| world.steps / 10 * 10;
+    let old = last_renewal(&world) - 1;
+    assert!(!is_believed(&mut world, old));
+
+    // Its predecessor may have had any number.
+    world.take_over();
+    assert!(!is_believed(&mut world, u64::MAX));
+    world.run(1.0);
+
+    // A second process renews for the same incarnation.
+    world.leader.leases.get_mut(&node).unwrap().renewals.hear(world.now, old);
+    world.run(3.1);
+    assert!(!is_believed(&mut world, u64::MAX));
+    world.run(0.2);
+    let last = last_renewal(&world);
+    assert!(is_believed(&mut world, last));
+}

@@ -224,6 +224,7 @@ impl World {
         );
         for (node, actor) in self.actors.iter_mut().filter(|(_, actor)| actor.is_heard) {
             let renewal = Renewal {
+                number: self.steps,
                 first_term: None,
                 reads: actor.reads,
                 needed_slots: Slot(0),

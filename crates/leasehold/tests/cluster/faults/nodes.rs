@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_testbed::{Fleet, Launch, Process, Signal, Treatment, Trial, within};
+use leasehold_testbed::{Fleet, Launch, Process, Signal, Treatment, Trial, eventually, within};
 use tokio::sync::mpsc;
 
 use super::{OUTAGE_SECONDS, welcome_back};
@@ -21,6 +21,42 @@ pub async fn kill_an_owner(trial: Trial) {
     let verdict = trial.finish().await;
     verdict.is_correct().answers_within(5).disturbed_only(&owned);
     assert_eq!(verdict.fleet.expiries(), 1);
+}
+
+fn proved_deaths(fleet: &Fleet) -> usize {
+    let log = std::fs::read_to_string(&fleet.coordinators[0].log).unwrap();
+    log.matches("its process has ended").count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owners_process_crashes_and_its_lease_is_not_waited_out() {
+    let trial = Trial::on(Fleet::steady(1, vec![Launch::default(); 3]).await, 400.0).await;
+    let victim = trial.busiest();
+    let (owned, family) = (trial.registers_in(victim.process), victim.family());
+    trial.note("the owner's process is killed");
+    victim.signal(Signal::KILL);
+    trial.run_for(5.0).await;
+    let verdict = trial.finish().await;
+    verdict.is_correct().answers_within(5).disturbed_only(&owned);
+    assert_eq!((verdict.fleet.expiries(), proved_deaths(&verdict.fleet)), (1, 1));
+    assert!(family.iter().all(|process| !process.is_running()));
+}
+
+/// The copy has the original's folder, name and boot, and the lock in it is free.
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_pause_nor_the_death_of_a_copy_proves_a_nodes_death() {
+    let named = Launch { name: Some("original"), ..Launch::default() };
+    let mut fleet = Fleet::start_with(1, vec![named.clone(), Launch::default(), Launch::default()]).await;
+    let (original, copy) = (fleet.nodes[0].process, fleet.scratch.join("copy"));
+    original.signal(Signal::STOP);
+    // Its runtime processes may remove a file meanwhile, which fails the command and harms nothing.
+    std::process::Command::new("cp").arg("-a").args([&fleet.nodes[0].data_dir, &copy]).status().unwrap();
+    let clone = fleet.add_node(Launch { data_dir: Some(copy), ..named }).await;
+    clone.ready().await;
+    clone.signal(Signal::KILL);
+    eventually("both are expired", async || (fleet.expiries() >= 2).then_some(())).await;
+    let log = std::fs::read_to_string(&fleet.coordinators[0].log).unwrap();
+    assert!(log.contains("its lease ran out") && proved_deaths(&fleet) <= 1, "{log}");
 }
 
 /// The store is slow and the owner dies, so there are always commits that the bucket never gets.

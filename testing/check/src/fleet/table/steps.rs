@@ -35,8 +35,10 @@ impl Window<'_> {
 
         let fault_ms = |fault: &Fault| (plan.start_unix + fault.second as u64) * 1000;
         let fault_behind = |expired_ms: u64| {
-            let silenced =
-                plan.faults.iter().filter(|fault| matches!(fault.action, Action::Kill | Action::Pause));
+            let silenced = plan
+                .faults
+                .iter()
+                .filter(|fault| matches!(fault.action, Action::Kill | Action::Crash | Action::Pause));
             let near = silenced
                 .filter(|fault| (fault_ms(fault)..fault_ms(fault) + LONGEST_LEASE_MS).contains(&expired_ms));
             near.max_by_key(|fault| fault.second)
