@@ -117,16 +117,20 @@ impl View {
         live < stored || *layer.pack.id.bucket.as_ref().unwrap_or(&self.control) != self.bucket
     }
 
-    /// Finds a pack of at most `limit` live bytes that holds some of a deleted namespace, or else is borrowed or lacks a
-    /// sheet. The newest goes first, so that what is left of an object is always the start of its history.
-    fn erasable(&self, limit: u64) -> Option<(Range<usize>, u64)> {
+    fn has_mostly_borrowed(&self) -> bool {
+        let mut packs = self.layers.iter().map(|layer| self.candidate(layer));
+        packs.any(|pack| pack.free && policy::is_wasteful(pack.live, pack.stored))
+    }
+
+    /// Finds a pack that holds some of a deleted namespace, or else is borrowed or lacks a sheet, with its live
+    /// bytes. The newest goes first, so that what is left of an object is always the start of its history.
+    fn erasable(&self) -> Option<(Range<usize>, u64)> {
         let is_tainted = |layer: &Layer| layer.runs().any(|(_, run)| self.forgotten.contains(&run.namespace));
         let is_due = |layer: &Layer| self.is_borrowed(layer) || self.unsheeted.contains(&layer.pack.id);
         let layers = || self.layers.iter().enumerate().rev().filter(|(_, layer)| self.is_free(layer));
         let tainted = layers().find(|(_, layer)| !self.forgotten.is_empty() && is_tainted(layer));
         let (index, layer) = tainted.or_else(|| layers().find(|(_, layer)| is_due(layer)))?;
-        let live = self.candidate(layer).live;
-        (live <= limit).then_some((index..index + 1, live))
+        Some((index..index + 1, self.candidate(layer).live))
     }
 
     /// A deleted object leaves no trace once there is nothing older for its last step to hide.
@@ -160,22 +164,25 @@ pub async fn compact(node: Arc<StorageNode>, limit: u64) {
                 break;
             }
         }
-        if thorough {
-            erase(&node, &mut erased_at).await;
+        if limit > SMALL_MERGE_BYTES {
+            erase(&node, &mut erased_at, thorough).await;
         }
     }
 }
 
 /// Rewrites the packs that still hold some of a deleted namespace, are borrowed or lack a sheet, however little that frees.
-/// `paid_through` is the time up to which the rate has been spent.
-async fn erase(node: &Arc<StorageNode>, paid_through: &mut Tick) {
+/// That waits for a `thorough` round, unless it frees much. `paid_through` is the time up to which the rate has been spent.
+async fn erase(node: &Arc<StorageNode>, paid_through: &mut Tick, thorough: bool) {
     loop {
         let view = View::of(node);
         let limit = (node.env.now() - *paid_through).as_secs() * ERASE_BYTES_PER_SECOND;
-        let (Some((window, bytes)), view) = node.env.offload(move || (view.erasable(limit), view)).await
-        else {
+        let look = move || (view.erasable(), thorough || view.has_mostly_borrowed(), view);
+        let (due, is_time, view) = node.env.offload(look).await;
+        // Time with nothing to do earns nothing, or an heir would rewrite all that it gets just when it has no core to spare.
+        let Some((window, bytes)) = due else { return *paid_through = node.env.now() };
+        if bytes > limit || !is_time {
             return;
-        };
+        }
         *paid_through = *paid_through + Duration::from_secs(bytes / ERASE_BYTES_PER_SECOND);
         if !merge(node, &view, window).await {
             return;

@@ -44,12 +44,7 @@ pub fn pick(packs: &[Candidate], limit: u64) -> Option<Range<usize>> {
             }
         }
     }
-    best.map(|(_, window)| window).or_else(|| {
-        // Mostly other owners' shards: copying ours out lets the shared file go.
-        let shared =
-            |pack: &Candidate| pack.free && pack.live <= limit && is_wasteful(pack.live, pack.stored);
-        packs.iter().position(shared).map(|index| index..index + 1)
-    })
+    best.map(|(_, window)| window)
 }
 
 #[cfg(test)]

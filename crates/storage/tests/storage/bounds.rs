@@ -166,3 +166,24 @@ async fn a_sweep_finishes_although_many_nodes_trim_as_it_reads() {
         _ = join_all((0..64).map(write)) => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_copies_its_part_of_a_pack_out_at_4_mib_a_second_however_long_it_had_idled() {
+    let mut world = World::new();
+    world.options.fold_interval = seconds(1);
+    let (node, heir) = (world.owner_of(3), world.join());
+    let contents = [0, 1, 2].map(|_| world.noise(1 << 20));
+    for number in 0..24 {
+        join_all((0..3).map(|shard| node.write(place(shard, number), &contents[shard as usize]))).await;
+    }
+    sleep(seconds(60)).await;
+    node.storage.stop();
+    world.bury(&node).await;
+    let before = world.stored_bytes().await;
+    world.assign(&heir, &shards(0..1));
+    sleep(seconds(3)).await;
+    let early = world.stored_bytes().await - before;
+    sleep(seconds(12)).await;
+    let in_the_end = world.stored_bytes().await - before;
+    assert!(early <= 16 << 20 && in_the_end >= 24 << 20, "{early}, and then {in_the_end}");
+}
