@@ -103,7 +103,11 @@ pub(super) async fn run(shared: &Shared, node: Incarnation, storage: &Storage, w
             let (asked_at, until, reply) = tokio::select! {
                 biased;
                 Some(answer) = in_flight.next() => answer,
-                () = &mut next => break,
+                () = &mut next => {
+                    // A node that had no core could not have read an answer, and has no time left for a hello.
+                    last_answer = env.now().min(last_answer + (env.now() - (sent + RENEW_EVERY)));
+                    break;
+                }
                 _ = leader.changed() => {
                     last_answer = env.now();
                     break;
