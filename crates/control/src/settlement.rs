@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use futures::FutureExt;
 use leasehold_bucket::{BucketUrl, Buckets, OpenError};
-use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot};
+use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot, Task};
 use leasehold_storage::{EstateId, Known, Prepared, prepare, settle};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -45,12 +46,14 @@ impl Settlement {
     }
 }
 
+type Preparation = Task<Option<Prepared>>;
+
 /// One process's part in settlements.
 #[derive(Clone)]
 pub struct Settler {
     env: Env,
     buckets: Buckets,
-    prepared: Arc<Mutex<BTreeMap<Incarnation, Prepared>>>,
+    prepared: Arc<Mutex<BTreeMap<Incarnation, Preparation>>>,
 }
 
 impl Settler {
@@ -62,22 +65,21 @@ impl Settler {
     pub fn prepare(&self, job: Settlement) {
         let Self { env, buckets, prepared } = self.clone();
         let Ok(bucket) = buckets.named(job.bucket.as_ref()) else { return };
-        self.env.spawn(async move {
-            let (held, until) = (job.held(), env.now() + LONG_POLL);
-            let reading = prepare(&env, &buckets, &bucket, job.node, &held, job.needed_slots, job.known());
-            if let Ok(Some(read)) = env.timeout(LONG_POLL, reading).await {
-                prepared.lock().insert(job.node, read);
-                env.sleep_until(until).await;
-                prepared.lock().remove(&job.node);
-            }
+        let node = job.node;
+        let reading = self.env.task(async move {
+            prepare(&env, &buckets, &bucket, node, &job.held(), job.needed_slots, job.known()).await
         });
+        prepared.lock().insert(node, reading);
+        self.env.spawn(self.env.sleep(LONG_POLL).map(move |()| drop(prepared.lock().remove(&node))));
     }
 
     /// Only once the node's expiry is saved. It is safe to do any number of times.
     pub async fn carry_out(&self, job: &Settlement) -> Result<Handover, OpenError> {
         let Self { env, buckets, prepared } = self;
         let (bucket, held) = (buckets.named(job.bucket.as_ref())?, job.held());
-        let known = Known { prepared: prepared.lock().remove(&job.node), ..job.known() };
+        // One that is not done by now may be stuck.
+        let prepared = prepared.lock().remove(&job.node).and_then(FutureExt::now_or_never).flatten();
+        let known = Known { prepared, ..job.known() };
         let estate = settle(env, buckets, &bucket, job.node, &held, job.needed_slots, known).await;
         Ok(Handover::new(&held, &estate))
     }

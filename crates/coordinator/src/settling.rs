@@ -1,6 +1,6 @@
 //! Has a dead node's log sealed and folded. That takes some 25 round trips to its bucket, so a cluster with several
 //! regions leaves it to a neighbour of the dead node. The leader does it if there is none, or that one is slow.
-//! Whoever will do it reads the log while the node's lease runs out, which leaves about six.
+//! Whoever will do it reads the log while the node's lease runs out, which leaves about seven.
 //!
 //! A log that may hold a jurisdiction's objects is read only by a node in that jurisdiction. If none is left it waits for one, and so do
 //! the other objects in it. It is the node's own jurisdictions that count, whatever it held: shared logs

@@ -304,6 +304,12 @@ impl Cluster {
         self.stores.iter().for_each(|store| *store.weather.lock() = weather.clone());
     }
 
+    /// Holds what a process asks of one folder in the control bucket.
+    pub fn stall_folder(&self, process: ProcessId, folder: &str, time: Duration) {
+        let stall = (process, folder.trim_end_matches('/').to_owned(), self.sim.now() + time);
+        self.stores[0].traps.lock().stalls.push(stall);
+    }
+
     pub fn set_control_weather(&self, weather: Weather) {
         *self.stores[0].weather.lock() = weather;
     }

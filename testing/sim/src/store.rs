@@ -71,7 +71,8 @@ pub enum Sting {
 pub struct Traps {
     /// Each springs after letting so many such requests pass.
     pub set: Vec<(Step, u64, Sting)>,
-    stalls: Vec<(ProcessId, String, Duration)>,
+    /// What a process sends to a folder waits until then.
+    pub stalls: Vec<(ProcessId, String, Duration)>,
     /// Every seal in this folder is held for so long.
     pub slow_seals: Option<(String, Duration)>,
 }

@@ -66,3 +66,24 @@ fn a_lost_machines_objects_stall_for_little_more_than_its_lease() {
 fn a_crashed_process_has_no_lease_waited_out() {
     assert_stalls(Cluster::crash, [1500, 2000, 2000]);
 }
+
+/// Neither wait for a core is as long as a lease, and the moment between them is too short for a round trip.
+#[test]
+fn a_starved_node_renews_in_the_moment_that_it_runs() {
+    let play = async |sim: Sim| {
+        let cluster = Cluster::start(sim.clone(), Shape::default()).await;
+        sim.sleep(sim.dice.millis(5000..6000)).await;
+        let (node, wait) = (cluster.nodes()[0], Duration::from_millis(1800));
+        let (incarnation, _) = cluster.member(node).incarnation().unwrap();
+        cluster.set_lag(node, Duration::from_millis(20));
+        for _ in 0..2 {
+            sim.pause(node, 0, wait);
+            cluster.on(node, async |_| ()).await;
+            sim.sleep(Duration::from_millis(30)).await;
+        }
+        sim.sleep(Duration::from_secs(5)).await;
+        !cluster.member(cluster.nodes()[1]).has_departed(incarnation)
+    };
+    let survived = with_each_seed(SEEDS, |seed| Sim::run(seed, play).unwrap());
+    assert!(!survived.contains(&false), "{survived:?}");
+}

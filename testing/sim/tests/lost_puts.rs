@@ -60,6 +60,8 @@ impl Scene {
             (first_shard(&cluster.member(owner)).unwrap(), format!("logs/{}/", id(&owner)));
         let earlier_files = cluster.files("").await.into_iter().map(|(key, _)| key).collect();
         cluster.cut_both_ways(Side::One(owner), Side::Coordinators, CutKind::Drop, millis(60_000));
+        // Until the expiry. A settlement that was prepared before the puts are lost would have them.
+        cluster.stall_folder(cluster.leaders()[0], &own_log, millis(3600));
         Self { sim, cluster, owner, neighbour, shard, own_log, earlier_files }
     }
 

@@ -8,33 +8,38 @@
 //! 1. The machine is copied with its memory, and the original goes on renewing.
 //! 2. The copy is resumed, and its node is killed.
 //!
-//! So renewals are numbered. The herald must know of the latest, and no lease may be running that was asked for out of turn.
+//! So renewals are numbered. The herald must know of the latest, and no lease may be running whose number came twice.
+
+use std::collections::BTreeSet;
 
 use leasehold_control::EXPIRY;
 use leasehold_model::{Incarnation, Tick, flaw};
 
 use super::Leader;
 
+/// Renewals overlap, so one may be overtaken. One that is this far behind counts as a repeat.
+const REMEMBERED: usize = 16;
+
 /// One incarnation's renewals in this term.
 #[derive(Default)]
 pub(super) struct Renewals {
-    highest: Option<u64>,
-    /// When one last came with no higher a number, as it would from a second process.
-    out_of_turn_at: Option<Tick>,
+    latest: BTreeSet<u64>,
+    /// When a number last came again, as it would from a second process.
+    repeated_at: Option<Tick>,
 }
 
 impl Renewals {
     pub fn hear(&mut self, now: Tick, number: u64) {
-        if Some(number) > self.highest {
-            self.highest = Some(number);
-        } else {
-            self.out_of_turn_at = Some(now);
+        let is_new = self.latest.insert(number);
+        let forgotten = if self.latest.len() > REMEMBERED { self.latest.pop_first() } else { None };
+        if !is_new || forgotten == Some(number) {
+            self.repeated_at = Some(now);
         }
     }
 
     fn end_with(&self, now: Tick, last: u64) -> bool {
-        self.highest.is_some_and(|highest| highest <= last || flaw("any-herald-counts"))
-            && self.out_of_turn_at.is_none_or(|at| now - at >= EXPIRY)
+        self.latest.last().is_some_and(|highest| *highest <= last || flaw("any-herald-counts"))
+            && self.repeated_at.is_none_or(|at| now - at >= EXPIRY)
     }
 }
 

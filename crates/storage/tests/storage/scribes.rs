@@ -285,8 +285,7 @@ async fn a_prepared_settlement_takes_a_few_round_trips() {
         assert_eq!(heir.try_read(place(0, 4)).await.unwrap(), b"only with scribes");
         round_trips.push(took);
     }
-    println!("{round_trips:?}");
-    assert!(round_trips[1] <= 6 && round_trips[0] > 12, "{round_trips:?}");
+    assert!(round_trips[1] <= 7 && round_trips[0] > 12, "{round_trips:?}");
 }
 
 #[tokio::test(start_paused = true)]

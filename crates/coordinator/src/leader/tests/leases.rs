@@ -148,7 +148,8 @@ fn a_heralds_word_counts_only_if_it_has_the_one_line_of_renewals() {
     world.run(1.0);
 
     // A second process renews for the same incarnation.
-    world.leader.leases.get_mut(&node).unwrap().renewals.hear(world.now, old);
+    let repeated = last_renewal(&world);
+    world.leader.leases.get_mut(&node).unwrap().renewals.hear(world.now, repeated);
     world.run(3.1);
     assert!(!is_believed(&mut world, u64::MAX));
     world.run(0.2);

@@ -47,8 +47,8 @@ async fn an_owners_process_crashes_and_its_lease_is_not_waited_out() {
 async fn neither_a_pause_nor_the_death_of_a_copy_proves_a_nodes_death() {
     let named = Launch { name: Some("original"), ..Launch::default() };
     let mut fleet = Fleet::start_with(1, vec![named.clone(), Launch::default(), Launch::default()]).await;
-    let (original, copy) = (fleet.nodes[0].process, fleet.scratch.join("copy"));
-    original.signal(Signal::STOP);
+    let copy = fleet.scratch.join("copy");
+    fleet.nodes[0].signal(Signal::STOP);
     // Its runtime processes may remove a file meanwhile, which fails the command and harms nothing.
     std::process::Command::new("cp").arg("-a").args([&fleet.nodes[0].data_dir, &copy]).status().unwrap();
     let clone = fleet.add_node(Launch { data_dir: Some(copy), ..named }).await;
@@ -56,7 +56,10 @@ async fn neither_a_pause_nor_the_death_of_a_copy_proves_a_nodes_death() {
     clone.signal(Signal::KILL);
     eventually("both are expired", async || (fleet.expiries() >= 2).then_some(())).await;
     let log = std::fs::read_to_string(&fleet.coordinators[0].log).unwrap();
-    assert!(log.contains("its lease ran out") && proved_deaths(&fleet) <= 1, "{log}");
+    let own_log = std::fs::read_to_string(&fleet.nodes[0].log).unwrap();
+    let (_, joined) = own_log.split_once("joined the cluster incarnation=").unwrap();
+    let is_its_expiry = |line: &&str| line.contains("expiring a node") && line.contains(&joined[..16]);
+    assert!(log.lines().find(is_its_expiry).unwrap().contains("its lease ran out"), "{log}");
 }
 
 /// The store is slow and the owner dies, so there are always commits that the bucket never gets.
