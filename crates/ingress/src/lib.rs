@@ -107,7 +107,7 @@ impl Ingress {
                 parts.locator,
                 &parts.member.config().region,
             ),
-            admission: Admission::start(parts.runtimes.clone()),
+            admission: Admission::start(parts.runtimes.clone(), parts.member.clone()),
             routing: Routing::start(parts.member.clone(), parts.runtimes.clone(), parts.peers.clone()),
             member: parts.member,
             runtimes: parts.runtimes,

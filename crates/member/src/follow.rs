@@ -11,7 +11,7 @@ use std::{
 use futures::{FutureExt, future::select_ok};
 use leasehold_bucket::Backoff;
 use leasehold_control::{
-    state::State,
+    state::{Map, State},
     timing::LONG_POLL,
     wire::{Reply, Request},
 };
@@ -102,6 +102,12 @@ fn random_peer(shared: &Shared) -> Option<Address> {
     Some(peers[index].address.clone())
 }
 
+/// A node that drains has no shards by the time that it departs.
+fn has_failed_over(before: &Map, after: &Map) -> bool {
+    let mut gone = before.nodes.keys().filter(|node| !after.nodes.contains_key(*node));
+    !before.nodes.ptr_eq(&after.nodes) && gone.any(|node| before.runs_of(*node).next().is_some())
+}
+
 fn publish(shared: &Shared, state: &State) {
     let applied = *shared.applied.borrow();
     // After starting over, a deposed leader may offer less than this node has already acted on.
@@ -116,6 +122,8 @@ fn publish(shared: &Shared, state: &State) {
         shared.catalog.send_replace(Arc::new(state.catalog.clone()));
     }
     if state.map.version > applied {
+        let has_failed_over = has_failed_over(&shared.view.borrow().map, &state.map);
+        shared.failovers.fetch_add(has_failed_over.into(), Ordering::Relaxed);
         shared.publish_view(&mut shared.holder.lock(), state.map.clone());
     }
     *shared.voucher.lock() = state.voucher.as_ref().map(|voucher| voucher.key.clone());

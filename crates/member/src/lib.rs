@@ -27,7 +27,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -151,6 +151,7 @@ struct Shared {
     /// The state that it was last sent is in a later release's format.
     is_too_old: AtomicBool,
     pauses: PauseCounter,
+    failovers: AtomicU64,
     peers: Peers,
     /// What the storage was last told of scribes.
     advised: Mutex<Option<ScribeReport>>,
@@ -207,6 +208,7 @@ impl Member {
             is_lagging: AtomicBool::new(false),
             is_too_old: AtomicBool::new(false),
             pauses: PauseCounter::default(),
+            failovers: AtomicU64::default(),
             peers: Peers::default(),
             advised: Mutex::default(),
             lagging_peers: watch::Sender::default(),
@@ -309,6 +311,11 @@ impl Member {
     /// The groups whose shards have owners, or wait for them.
     pub fn open_groups(&self) -> Vec<GroupId> {
         self.shared.view.borrow().map.homes.keys().copied().collect()
+    }
+
+    /// It rises whenever a lost node's shards are given to heirs.
+    pub fn failovers(&self) -> u64 {
+        self.shared.failovers.load(Ordering::Relaxed)
     }
 
     /// Whether any shard waits for an heir, as do those of an earlier process at this address.

@@ -18,6 +18,7 @@ use std::{
 
 use axum::{body::HttpBody, response::Response};
 use http::{Method, Uri};
+use leasehold_member::Member;
 use leasehold_model::{Delay, FunctionId, TenantId, VersionId, catalog::Tenant};
 use leasehold_runtime::{Expected, Request, Runtimes};
 use leasehold_turns::{Kind, MOST_WAITING, Queue, SHORT_WAIT, Turn, fates};
@@ -188,7 +189,7 @@ impl Shared {
 }
 
 impl Admission {
-    pub fn start(runtimes: Runtimes) -> Self {
+    pub fn start(runtimes: Runtimes, member: Member) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let mut turns = USUAL_TURNS * cores;
         let (weighed, probed) = (runtimes.clone(), runtimes.clone());
@@ -205,6 +206,7 @@ impl Admission {
                 let delay = runtimes.core_delay();
                 shared.adjust(&mut turns, cores, delay.wait() > Delay::TARGET);
                 let mut throttle = shared.throttle.lock();
+                throttle.note_failovers(member.failovers());
                 throttle.tick(delay.is_high);
                 shared.is_shedding.store(throttle.is_in_use(), Relaxed);
                 runtimes.set_overloaded(throttle.has_crowd());

@@ -38,11 +38,12 @@ pub(super) struct Throttle<Key = Lane> {
     /// Of all requests, for as long as any are held.
     all: Counts,
     is_pressed: bool,
+    failovers: u64,
 }
 
 impl<Key> Default for Throttle<Key> {
     fn default() -> Self {
-        Self { held: HashMap::new(), all: Counts::default(), is_pressed: false }
+        Self { held: HashMap::new(), all: Counts::default(), is_pressed: false, failovers: 0 }
     }
 }
 
@@ -123,6 +124,13 @@ impl<Key: Name> Throttle<Key> {
         rand::random_range(longest / 2 + 1..=longest).max(held.told_seconds)
     }
 
+    /// Requests pile up while their objects have no owner, which says nothing of how long the heirs will need.
+    pub fn note_failovers(&mut self, count: u64) {
+        if std::mem::replace(&mut self.failovers, count) != count {
+            self.held.values_mut().for_each(|held| (held.ticks, held.pressed_seconds) = (0, 0.0));
+        }
+    }
+
     pub fn tick(&mut self, is_delayed: bool) {
         self.is_pressed = is_delayed && self.all.excess() > 1.0 / ANSWERS_A_REFUSAL;
         let pressure = TICK.as_secs_f64() * if self.is_pressed { 1.0 } else { -1.0 };
@@ -201,6 +209,16 @@ mod tests {
         let mut entry = delayed();
         entry.after(200, 600);
         assert_eq!(entry.throttle.refused(OTHER, 1), 1);
+    }
+
+    #[test]
+    fn an_overload_counts_from_the_end_of_a_failover() {
+        let mut entry = Entry { is_delayed: true, ..Entry::default() };
+        assert_eq!(entry.after(40, 600).1, 3);
+        entry.throttle.note_failovers(1);
+        assert_eq!(entry.after(19, 600).1, 1);
+        entry.throttle.note_failovers(1);
+        assert_eq!(entry.after(21, 600).1, 3);
     }
 
     #[test]

@@ -89,7 +89,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let acme = start_acme(&settings, ports.certificates.clone(), &process, &member).await;
     let herald =
         (!settings.dev).then(|| Herald::start(&settings.process, &process, addresses.peer_listen.ip()));
-    let herald = herald.and_then(|it| it.inspect_err(|cause| tracing::warn!(%cause, "cannot start a herald")).ok());
+    let herald =
+        herald.and_then(|it| it.inspect_err(|cause| tracing::warn!(%cause, "cannot start a herald")).ok());
     // Only a node that has shown that it can run code and save its writes may be given shards.
     member.join(NodeWorkload::new(&member, process.peers.clone(), runtimes.clone(), objects.clone(), herald));
     tokio::spawn(runtimes::stop_barred_tenants(member.clone(), runtimes.clone()));
