@@ -72,7 +72,7 @@ impl Scene {
             "trusts-404" => Some(Self::StrayDenials),
             "early-grant" => Some(Self::LeaderOnIsland),
             "sweep-asks-nobody" => Some(Self::ScribesSettledFirst),
-            "no-second-mark" => Some(Self::SealOverwritten),
+            "no-second-mark" | "prepared-end-unchecked" => Some(Self::SealOverwritten),
             "any-herald-counts" | "refusal-is-death" => Some(Self::ClonedMachine),
             "any-log-counts" => Some(Self::SharedLogsSealed),
             "scribes-unsealed" => Some(Self::OnlyScribesLeft),
@@ -245,7 +245,8 @@ impl Scene {
             }
             Self::SharedLogsSealed => {
                 sim.kill(sim.dice.pick(&bystanders()));
-                sim.sleep(sim.dice.millis(2000..3400)).await;
+                // Until just before its settlement is prepared.
+                sim.sleep(sim.dice.millis(0..1400)).await;
                 cut(owner, Side::Stores);
             }
             Self::OnlyScribesLeft => {
