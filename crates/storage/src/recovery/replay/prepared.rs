@@ -16,7 +16,11 @@ use leasehold_model::{Env, Epoch, Incarnation, ShardId, Slot, flaw};
 
 use super::shared::Kept;
 use crate::{
-    Fault, Known, format::Epochs, holdings::Holdings, node::scribes::format::{Saver, SharedLogId}, packs::Files,
+    Fault, Known,
+    format::Epochs,
+    holdings::Holdings,
+    node::scribes::format::{Saver, SharedLogId},
+    packs::Files,
     recovery::Home,
 };
 
