@@ -55,6 +55,9 @@ That is about 65 µs a request. The typical write took 21.8 against 21.0 ms in t
 We had reckoned on under 15 µs: 25 readings of the clock, a few allocations, and the questions. **The rest was not found.** Our guess is the glue, which reads a header and tests it for each call, in a process that is cold.
 Take out that part alone first. The regular expression can go in any case, if the address marks where the ray ends. The rig is the commit "Measure the timers' cost against a build without them".
 
+That guess was wrong. [Without the ray](cheaper-requests.md#bounds-measured-again), handlers took 0.5 to 0.7% less, or 5 µs. Beside 6313473, workerd's share was within 3% and the node's 6 to 10% higher.
+In the node's profile the timers come to about 3.5%: stamps, the trace's questions at both ends, and the tenants' histogram. No part has over 1.1%, and none was changed.
+
 A cluster of old and new nodes, with an old coordinator, was run once with a restart and a pause. Every answer was right, and some time showed as unseen, as the old nodes' should.
 
 ## How this could break a promise
