@@ -54,6 +54,17 @@ A first round of the upper table is left out. The machine was new, handlers took
 **The rig had a bias, which I saw only afterwards.** Nodes that run the same file share its code in the caches. A node with a copy of its own took 3 to 5% more, though its Rust was the same.
 That holds for "with none" and for the allocator's row, so take 1.5 off their totals. The rounds had no switch. What is left for them is about 7% of the node in the upper table.
 
+### An idle node with 500 processes
+
+Development builds side by side on the busy Xeon, in the third and fourth windows of 35 s after the last request. Cells are CPU ms a second.
+
+| | Node | Handlers | Objects | Wake-ups of workerd a second |
+| --- | --- | --- | --- | --- |
+| Before | 62; 64 | 17; 15 | 19; 15 | 560; 531 |
+| After | 42; 43 | 0; 0 | 1.9; 0.6 | 26; 6 |
+
+The node still reads each process's CPU time, and visits each crew and each host, five to ten times a second.
+
 ### The allocator's thread
 
 The preload library knows the thread by its name, and holds it after each sleep until the event loop has polled 256 times. A busy process is tuned every second, as before.
