@@ -13,6 +13,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Absence is never evidence](absence.md)
 - [Fewer puts: a writer that adapts, and scribes](scribes.md)
 - [A save in one round trip](one-round-trip.md)
+- [Followers: confirming on disks](followers.md)
 - [One put for a write through two objects](one-put.md)
 - [Restoring 6,000 objects at once](restoring-thousands.md)
 - [Serving a large object while its pages arrive](pages-on-demand.md)
@@ -44,6 +45,8 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Judging a node by its work](judging-by-work.md)
 - [Where a failover's seconds go](failover-time.md)
 - [A failover at peak](failover-at-peak.md)
+- [Settling a log while its lease runs out](settling-ahead.md)
+- [A crash whose lease is not waited out](proved-deaths.md)
 - [Warm standbys, and a log that uploads can't starve](warm-standbys.md)
 
 ## Placement
@@ -106,6 +109,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Supervising functions](supervising-functions.md)
 - [One pool of processes](one-pool.md)
 - [One memory budget for every kind of process](memory-budget.md)
+- [Placing objects in processes by what they use](placing-by-use.md)
 - [Which request did that?](loops-and-exceptions.md)
 - [Wiring a node's parts](wiring-a-node.md)
 
@@ -123,6 +127,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [R2's S3 API is a front on the binding's calls, and its rules run in the partitions](r2-outside-a-worker.md)
 - [A secrets store is one object, with a number in the catalog](secrets-store.md)
 - [Workers Cache](workers-cache.md)
+- [Images in a process of their own](images.md)
 - [Loaded Workers run in their function's process, with no glue](worker-loader.md)
 - [A dispatched script is a function with a colon in its name](dispatch-namespaces.md)
 
@@ -141,6 +146,9 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A host for each version](previews.md)
 - [Moving a tenant to another region](moving-a-tenant.md)
 - [An image and a manifest](containers.md)
+- [Compressing answers without holding them back](compressed-answers.md)
+- [Whether a sale has room](room-for-a-sale.md)
+- [Listing objects, importing keys, and a node that is starting](listing-and-importing.md)
 - [Trying to break access, pacing, trust, certificates and history](testing-new-mechanisms.md)
 - [A manual for tasks](the-manual.md)
 
@@ -162,6 +170,8 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [The busiest functions set the fleet's p99](busy-processes.md)
 - [The node's share of a request](the-nodes-share.md)
 - [workerd's share of a request](workerds-share.md)
+- [What a quiet process costs](quiet-processes.md)
+- [Can a request be much cheaper?](cheaper-requests.md)
 - [Where the services were quick, and where slow](services-speed.md)
 - [One D1 database, service bindings and other calls](sharing-a-d1-turn.md)
 
