@@ -21,3 +21,5 @@ That is a constant, and right only for requests like the shop's. The estimate wa
 Nodes are often added after a sale is announced, and an announcement is what spreads a tenant in time. Refusing one would make a crowd that comes anyway worse off.
 
 Nodes that share processors, as under `leasehold dev`, count them once.
+
+The first form took a node that had yet to report its cores for one with none, and so had no room for 10 requests a second just after a start. It now waits 2 s for the report, and then says that it can't tell.

@@ -11,12 +11,16 @@ use std::{
 use axum::{Router, routing::get};
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
-use leasehold_api::service::{ApiError, Call, Result, Routes, ok};
-use leasehold_control::{NodeStatus, Standing};
+use leasehold_api::service::{ApiError, Call, Result, Routes, ensure, ok};
+use leasehold_bucket::Backoff;
+use leasehold_control::{NodeStatus, Standing, Status};
 use leasehold_model::{Counts, TenantId, catalog::Sale};
 use serde::{Deserialize, Serialize};
 
-use crate::{Query, Usage, times::HOUR_MS};
+use crate::{
+    Query, Usage,
+    times::{HOUR_MS, LAST_PATIENCE},
+};
 
 /// Above this share of their cores, nodes begin to queue.
 const BUSY: f64 = 0.7;
@@ -116,7 +120,7 @@ impl Usage {
             return Ok(Vec::new());
         }
         let _place = self.place_for_report(only)?;
-        let status = self.member.status().await.map_err(ApiError::unavailable)?;
+        let status = self.status_with_cores().await?;
         let homes = BTreeMap::from_iter(status.groups.iter().map(|it| (it.group, &*it.home)));
         let home = |at: usize| homes.get(&sales[at].0.group).copied().unwrap_or_default();
         let beside = |at: usize| {
@@ -146,6 +150,21 @@ impl Usage {
             }
         };
         Ok(asked.into_iter().map(judge).collect())
+    }
+
+    /// A node that is new, or whose leader is, has yet to say how many it has. That is not to say that it has none.
+    async fn status_with_cores(&self) -> Result<Status> {
+        let (mut backoff, began) = (Backoff::default(), self.env.now());
+        loop {
+            let status = self.member.status().await.map_err(ApiError::unavailable)?;
+            if status.nodes.iter().all(|it| it.cores.is_some() || it.node.standing != Standing::Serving) {
+                return Ok(status);
+            }
+            ensure(self.env.now() - began < LAST_PATIENCE, || {
+                ApiError::unavailable("the coordinator doesn't know every node's cores yet; try again")
+            })?;
+            backoff.wait(&self.env).await;
+        }
     }
 
     async fn costs(

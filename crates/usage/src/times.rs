@@ -9,7 +9,7 @@ pub const SAVE_EVERY: Duration = Duration::from_secs(10);
 pub const STORE_PATIENCE: Duration = Duration::from_secs(20);
 /// For a listing of another log bucket. One that has been retired may never answer.
 pub const OTHER_BUCKET_PATIENCE: Duration = Duration::from_secs(5);
-/// How long the last counts may keep a node from stopping, or a report from being read.
+/// How long the last counts may keep a node from stopping, or they or nodes' sizes a report from being read.
 pub const LAST_PATIENCE: Duration = Duration::from_secs(2);
 /// A slip can still be added to for this long after its hour, as when the store was down.
 pub const HOURS_OPEN: u64 = 2;
