@@ -38,6 +38,7 @@ A development build on three cores of a machine whose load average was over 100.
 | 63 megapixels, in 13 MB | Refused | 339, 355, 486 |
 
 Sixty clients sent 120 of the 2-megapixel calls. All succeeded, in 12 s, and another tenant's slowest of 202 writes meanwhile took 70 ms.
+Five pictures of 49 megapixels in one call were killed at the limit on memory after 1.4 s.
 CMYK, gray, palette, turned and animated files, which Pillow wrote and read back, all came out at the right size.
 
 Astro 7.5.8 with its adapter 14.4.4, deployed by Wrangler 4.180, served `<Image>` and all three sources of a `<Picture>`. Next.js was not tried.

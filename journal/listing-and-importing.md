@@ -25,9 +25,9 @@ Cloudflare's API would lose R2's custom metadata, version and time of upload. `r
 
 A put that fails may still land, and could then undo a client's later write. So a put is never just repeated: each round takes a new ticket, which ends the last round's writes.
 
-An R2 export would have gone into KV without a word, with each object's description as its metadata. That is now refused.
+An R2 export would have gone into KV without a word, with each object's description as its metadata. That is now refused. A list that was cut between two lines also went in without a word, and now gets a warning.
 
-On the same cluster, a file of 200 MiB took 1.1 s, and 20,000 small keys 11 and 25 s. Each key is a request, and 64 are in flight. Sending many in one is the next step if that is too slow.
+On the same cluster, a file of 200 MiB took 0.9 and 1.1 s, and 20,000 small keys 11, 21 and 25 s. With their owner killed on the way they took 32 s, and an export of the copy was the same byte for byte. Each key is a request, and 64 are in flight. Sending many in one is the next step if that is too slow.
 
 ## A node that is starting
 

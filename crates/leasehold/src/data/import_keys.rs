@@ -50,6 +50,11 @@ fn read_list(folder: &Path, head_from_json: HeadFromJson) -> Result<Vec<(Key, Pa
         ensure!(names.insert(key.name.clone()), "{}: key {:?} is listed twice", place(), key.name);
         keys.push((key, file));
     }
+    // A list that was cut between two lines looks whole. One may also be shortened on purpose.
+    let values = fs::read_dir(folder.join("values")).map_or(0, Iterator::count);
+    if values > keys.len() {
+        eprintln!("warning: {KEYS_FILE} has {} keys, and values/ has {values} files", keys.len());
+    }
     Ok(keys)
 }
 

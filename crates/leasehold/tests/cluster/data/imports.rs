@@ -1,6 +1,6 @@
 //! Exports of KV, R2 and D1 are imported into other resources.
 
-use leasehold_testbed::{api_result, reqwest::Method};
+use leasehold_testbed::{api_result, printed, reqwest::Method};
 
 use super::*;
 
@@ -68,6 +68,8 @@ async fn kv_r2_and_d1_come_back_with_all_their_metadata_and_a_bad_export_changes
         std::fs::write(&list, format!("{lines}{line}")).unwrap();
         fails(import("kv", "kv").await, why);
     }
+    std::fs::write(&list, "").unwrap();
+    assert!(printed(&import("kv", "kv").await).contains("has 0 keys, and values/ has 3 files"));
     let expired = r#"{"key":"b","file":"names.json","expires_ms":1}"#;
     std::fs::write(&list, format!("\u{feff}{lines}\n{expired}").replace('\n', "\r\n")).unwrap();
 
