@@ -6,7 +6,7 @@ A function's objects shared one process until it had 1,000, whatever they kept t
 
 - 300 rooms of 1 MB filled one heap of 128 MB, were all reset, and were put together again, for ever.
 - Small objects waited behind a neighbour's long query while other cores idled.
-- In [one event](one-event.md), three waiting rooms and the blocks shared a process. A socket keeps about 3.5 KB in the heap, so at 35,000 sockets it ran out of memory and closed them all.
+- In [one event](one-event.md), three waiting rooms and the blocks shared a process. A socket takes 62 KB there, so at about 39,000 sockets it passed its limit of 2.4 GB, and closed them all.
 
 The main job must gain no processes from this. [A second process for a busy shop](busy-processes.md) made its writes slower, since a cart and its seat map then no longer share a put.
 

@@ -353,6 +353,11 @@ impl Life {
         self.child.private_bytes() > self.heap_bytes * 3 / 4 + for_requests
     }
 
+    /// How much it uses of the memory that it would be killed past, as last measured.
+    pub fn memory_share(&self) -> f32 {
+        self.memory_bytes.load(Relaxed) as f32 / (self.limits.memory_bytes + self.buffers.most_bytes()) as f32
+    }
+
     /// How many requests, calls and socket messages it has been given.
     pub fn arrivals(&self) -> u64 {
         self.requests.load(Relaxed) + self.events.0.load(Relaxed)

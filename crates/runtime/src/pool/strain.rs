@@ -29,10 +29,13 @@ impl Runner {
         self.started().map(Process::life).map_or(0, |life| life.heap_bytes)
     }
 
-    /// How much of the heap that was free for objects is in use, as a rule from 0 to 1.
+    /// How much of the heap that was free for objects is in use, as a rule from 0 to 1. Sockets and databases lie outside
+    /// the heap, so it is no less than the process's share of its own limit.
     pub fn heap_share(&self) -> f32 {
         let Strain { first_heap_bytes: first, heap_bytes, .. } = self.strain();
-        heap_bytes.saturating_sub(first) as f32 / self.heap_limit_bytes().saturating_sub(first).max(1) as f32
+        let free = self.heap_limit_bytes().saturating_sub(first).max(1);
+        let of_process = self.started().map_or(0.0, |process| process.life().memory_share());
+        of_process.max(heap_bytes.saturating_sub(first) as f32 / free as f32)
     }
 
     /// An empty one has only garbage, or what its function would put in any process.
