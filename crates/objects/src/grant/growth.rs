@@ -107,7 +107,7 @@ impl Stay<'_> {
             let is_fit = match (self.grant.calls() > 0, began.elapsed()) {
                 (true, waited) => {
                     let has_sockets = match takes_guests && !self.guests.is_empty() {
-                        true => self.guests.has_plain_socket(),
+                        true => self.guests.would_lose_any(),
                         false => self.grant.sockets() > 0,
                     };
                     waited >= pause && !has_sockets && self.work().await != Work::Unseen
@@ -134,11 +134,7 @@ impl Stay<'_> {
         };
         let are_all_guests = || {
             let guests = &self.guests;
-            takes_guests
-                && !(has_open_calls
-                    || guests.is_empty()
-                    || guests.has_plain_socket()
-                    || guests.is_owed_a_close())
+            takes_guests && !(has_open_calls || guests.is_empty() || guests.would_lose_any())
         };
         has_visits && !are_all_guests() || self.due_alarm().is_some()
     }

@@ -248,9 +248,9 @@ impl Stay<'_> {
             has_sockets: self.grant.sockets() > 0,
             has_guests: self.guests.are_moving(),
             has_closed_guests: self.guests.closed_one_at().is_some(),
-            // Growth can wait until the instance has gone, which alone shows that unseen work is over.
+            // A move for its neighbours' sake can wait until the instance has gone, which alone shows that unseen work is over.
             has_other_work: self.has_other_work(takes_guests)
-                || work == Work::Unseen && is_running && self.is_heavy(),
+                || work == Work::Unseen && is_running && (takes_guests || self.is_heavy()),
             work,
             is_running,
             is_whole,

@@ -193,10 +193,12 @@ impl Guests {
         self.closed_one_at().is_some_and(|at| at.elapsed() < CLOSE_ANSWER)
     }
 
-    /// Whether the object has closed one, and has yet to hear its client's answer.
-    pub fn is_owed_a_close(&self) -> bool {
-        let state = self.state.lock();
-        state.closed_one_at.is_some() && state.joined.values().any(|wire| wire.tally().owes_close)
+    /// Whether a move now might close a socket: a plain one, one that has yet to return from the last, or one that owes a Close.
+    pub fn would_lose_any(&self) -> bool {
+        let (has_plain_socket, state) = (self.has_plain_socket(), self.state.lock());
+        has_plain_socket
+            || !state.expected.is_empty()
+            || state.closed_one_at.is_some() && state.joined.values().any(|wire| wire.tally().owes_close)
     }
 
     /// Those whose clients have yet to take a message or to answer a Close, with how many messages each has been sent.

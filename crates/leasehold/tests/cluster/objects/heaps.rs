@@ -62,6 +62,20 @@ async fn objects_that_grow_make_way_with_their_sockets_and_none_that_has_work_do
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_object_whose_work_cannot_be_seen_does_not_make_way() {
+    let fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(rooms().set("compatibility_date", json!("2024-09-23"))).await;
+    let small = app.get_when_served("/small/describe").await.json();
+    call(&app, "/growing/hold/105").await;
+    // A new instance has the heap weighed at once.
+    call(&app, "/new/describe").await;
+    let is_asked =
+        async || fleet.metric(&fleet.nodes[0], "leasehold_object_heap_departures_total").await > 0.0;
+    eventually("it is asked to leave", async || is_asked().await.then_some(())).await;
+    assert_eq!(call(&app, "/small/describe").await, small);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn objects_that_fill_a_heap_all_at_once_are_not_put_together_again() {
     let (_fleet, app) = start().await;
     let names = ["a", "b", "c"];
