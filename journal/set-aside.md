@@ -35,7 +35,7 @@ Making each commit build would have meant splitting about 120 shared files by hu
 | --- | --- |
 | Tokens and audit, certificates, R2's S3 API, Secrets Store, previews, networks, `tenant move`, Loader, dispatch, logs, usage, rotation, the image | Taken. Each gate on format 3 became one on format 5, and so did each record's own number |
 | [Two gains in CPU](fewer-wake-ups.md) | Taken |
-| History, with its simulation and the audit's shops | Left until shards leave in the new way, since it hooks commits, folds and settling. Its `Contents` has the magic `LHD`, which `Assigned` has taken since |
+| History, with its simulation | [Rebuilt](history.md) once shards left in the new way. The audit's shops were left |
 | A node that loses its cores, merging split groups for memory, and a hot shard's own heir | Left. They are more rules on CPU use, which the signal of delay is to replace. `git show 7a90ffb:journal/squeezed-nodes.md` and `merging-for-memory.md` have their figures |
 | The hand-over in parts, and sockets that return during one | Left, as above |
 | Fuzz targets for Hyperdrive's log-in, the mail listener, Workflows' queries, anchors and lists of sockets; a benchmark of moving sockets | Left. The code under them has been rewritten since |

@@ -8,6 +8,7 @@ mod catch_up;
 mod demand;
 mod follow;
 mod followers;
+mod history;
 mod homes;
 mod life;
 mod link;

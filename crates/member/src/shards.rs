@@ -103,6 +103,7 @@ impl Holder {
         }
         if !new.is_empty() {
             step("assigned", new.iter().map(|assignment| assignment.shard));
+            self.storage.allow_format(map.format());
             self.storage.descend(map.descent.clone());
             self.storage.adopt(new);
         }

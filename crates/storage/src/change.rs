@@ -26,6 +26,8 @@ pub(crate) enum Edit {
         old: Option<u64>,
         new: u64,
         diff: PageDiff,
+        /// What takes `diff` back, unless that was made against zeros.
+        reverse: Option<PageDiff>,
     },
     SetPages(u32),
     /// Changes nothing, but the commit is refused unless the file is then as the holder saw it.
@@ -135,7 +137,8 @@ impl Change {
         let diff = PageDiff::between(&before, &new);
         self.size += diff.size();
         let old = old.map(|_| page_hash(&before));
-        self.push(suffix, Edit::Write { index, length, old, new: page_hash(&new), diff });
+        let reverse = old.filter(|hash| *hash != 0).map(|_| diff.reversed(&before));
+        self.push(suffix, Edit::Write { index, length, old, new: page_hash(&new), diff, reverse });
     }
 
     fn push(&mut self, suffix: &str, edit: Edit) {

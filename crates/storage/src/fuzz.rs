@@ -5,8 +5,8 @@ use std::fmt::Debug;
 use crate::{
     follower::format::{Deposit, Entry},
     format::{
-        AlarmBlock, Assigned, Bequest, Checkpoint, Descent, Framed, IndexBlock, Manifest, Patch, Segment,
-        Sheet, frame,
+        AlarmBlock, Assigned, Bequest, Checkpoint, Contents, Descent, Framed, IndexBlock, Manifest, Owed,
+        PastState, Patch, Segment, Sheet, Since, UndoBlock, frame,
     },
     node::{
         scribes::format::{Bundle, Delivery, Message, Released, SharedSlot},
@@ -34,6 +34,12 @@ pub fn formats(input: &[u8]) {
     read::<Checkpoint>(input);
     read::<Assigned>(input);
     read::<Descent>(input);
+    read::<Contents>(input);
+    read::<Owed>(input);
+    read::<Since>(input);
+    read::<PastState>(input);
+    drop(PastState::from_bytes(input));
+    read::<UndoBlock>(input).into_iter().flat_map(|block| block.0).for_each(|undo| drop(undo.decode()));
     read::<Segment>(input);
     read::<SharedSlot>(input);
     read::<Released>(input);

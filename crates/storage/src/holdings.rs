@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -107,7 +108,7 @@ impl Holdings {
 
     pub fn apply(&mut self, record: Record) {
         match record {
-            Record::Commit(Commit { place, epoch, step, patch }) => {
+            Record::Commit(Commit { place, epoch, step, patch, .. }) => {
                 if self.holds(place.0, epoch) && !self.released.contains(&place.0) {
                     self.passed.iter_mut().for_each(|passed| passed.0.push(step.after.digest(&place.1)));
                     self.tail.push(place, step, patch);
@@ -219,6 +220,11 @@ impl Holdings {
     pub fn places(&self, walk: Walk) -> Places {
         let tables = self.frozen.iter().map(|frozen| &*frozen.table).chain([&self.tail]);
         Places::new(walk, tables.flat_map(Table::places).copied())
+    }
+
+    /// Whether any of these objects has commits that are in no pack yet.
+    pub fn has_unfolded(&self, places: RangeInclusive<Place>) -> bool {
+        self.frozen.iter().map(|frozen| &*frozen.table).chain([&self.tail]).any(|table| table.meets(&places))
     }
 
     /// Starts a fold. Only one runs at a time.

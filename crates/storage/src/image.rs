@@ -96,6 +96,10 @@ impl Image {
         self.files.keys()
     }
 
+    pub fn length(&self, suffix: &Suffix) -> Option<u64> {
+        self.files.get(suffix).map(|file| file.length)
+    }
+
     pub fn lengths(&self) -> Vec<(Suffix, u64)> {
         self.files.iter().map(|(suffix, file)| (suffix.clone(), file.length)).collect()
     }
@@ -178,7 +182,7 @@ impl Image {
                     file.length = offset(count);
                     FilePatch::new(Some(count), Some(file.length))
                 }
-                Edit::Write { index, length, old, new, mut diff } => {
+                Edit::Write { index, length, old, new, mut diff, .. } => {
                     let file = self.file(&suffix);
                     match (old, file.set(index, new)) {
                         (Some(old), held) if old != held => return Err("a page was not as it was stored"),

@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | `format` | The stored bytes |
 //! | `packs` | Reading, merging and writing packs |
-//! | `node` | A live incarnation: [`Storage`], [`OpenObject`] and the [`Gate`] |
+//! | `node` | A live incarnation: [`Storage`], [`OpenObject`], the [`Gate`] and the [`History`] |
 //! | `follower` | A process that confirms others' batches from its disk, if that is turned on |
 //! | `recovery` | What others do with its files: [`settle`], adoption and [`sweep`] |
 
@@ -28,11 +28,12 @@ mod times;
 pub use change::{Change, Sighting};
 pub use error::{CommitError, Damage, Deposed, Fault, OpenError};
 pub use follower::{Disk, Follower};
-pub use format::{Descent, MAX_FILE_BYTES, PAGE_BYTES, STATE_PREFIX, TermId};
+pub use format::{Descent, MAX_FILE_BYTES, PAGE_BYTES, PastState, STATE_PREFIX, TermId};
 pub use holdings::Remains;
 pub use node::{
-    Barred, DueAlarm, Gate, Health, Heir, JointGate, ObjectInfo, OpenObject, Options, Owners, ShardLoad,
-    Size, Sizes, Storage, Unsaved,
+    Barred, Bookmark, DueAlarm, Gate, HISTORY_PREFIX, Health, Heir, History, HistoryError, HistoryOptions,
+    JointGate, Keeper, ObjectInfo, OpenObject, Options, Owners, Rounds, ShardLoad, Size, Sizes, Storage,
+    Unsaved,
 };
 pub use packs::{IndexLimits, Unreachable};
 pub use recovery::{

@@ -35,6 +35,13 @@ pub const OPENING_READS: usize = 16;
 
 /// The file that holds an object's [note](crate::OpenObject::note).
 pub const NOTE: &str = ".note";
+/// The file that holds its [promise](crate::OpenObject::promise).
+pub const PROMISE: &str = ".promise";
+
+/// Whether a file is the platform's own. Those are restored to memory, so no export or revert has them.
+pub fn is_aside(suffix: &str) -> bool {
+    [NOTE, PROMISE].contains(&suffix)
+}
 
 /// Where restored files go. It is called away from other tasks, so it may block.
 pub trait Sink: Send + 'static {
@@ -74,7 +81,6 @@ pub struct Disk {
     paths: BTreeMap<Suffix, PathBuf>,
     /// The last that was used. An object may have more facets than a node has descriptors.
     open: Option<(Suffix, File)>,
-    /// The [`NOTE`] stays here, so no export or revert has it.
     in_memory: BTreeMap<String, Vec<u8>>,
     /// Dropped last. A cancelled restore must be over before the next holder uses these names.
     _guard: Box<dyn Send>,
@@ -99,8 +105,8 @@ impl Disk {
         Ok(&self.open.insert(open).1)
     }
 
-    pub fn note(&self) -> Option<Arc<[u8]>> {
-        self.in_memory.get(NOTE).map(|note| note[..].into())
+    pub fn aside(&self, suffix: &str) -> Option<Arc<[u8]>> {
+        self.in_memory.get(suffix).map(|content| content[..].into())
     }
 
     pub fn keep(mut self) -> Vec<PathBuf> {
@@ -116,7 +122,7 @@ impl Drop for Disk {
 
 impl Sink for Disk {
     fn create(&mut self, suffix: &Suffix, length: u64) -> io::Result<()> {
-        if suffix.as_str() == NOTE {
+        if is_aside(suffix.as_str()) {
             return self.in_memory.create(suffix, length);
         }
         if let Entry::Vacant(free) = self.paths.entry(suffix.clone()) {
@@ -136,7 +142,7 @@ impl Sink for Disk {
     }
 
     fn write(&mut self, suffix: &Suffix, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if suffix.as_str() == NOTE {
+        if is_aside(suffix.as_str()) {
             return self.in_memory.write(suffix, offset, bytes);
         }
         self.file(suffix)?.write_all_at(bytes, offset)

@@ -111,6 +111,22 @@ pub const REPORT_COST: Duration = Duration::from_micros(4);
 /// How far a node that has been quiet may go ahead of that pace.
 pub const ROUNDS_AHEAD: Duration = Duration::from_millis(20);
 
+// History
+
+/// Cloudflare's. A deleted object's last step is kept for this long, whatever a node is told to keep.
+pub const LONGEST_RETENTION: Duration = Duration::from_secs(30 * 86_400);
+/// A busy object's commits within this time share one undo, which bounds what its history costs. Undos that are read
+/// from packs wait as long for each other, so that they can share a put.
+pub const HISTORY_GRAIN: Duration = Duration::from_secs(1);
+/// History is tidied this long after a failover, a move or a deletion, when nothing waits for those any more.
+pub const HISTORY_DELAY: Duration = Duration::from_secs(10);
+/// A bookmark needs a fold, which costs about ten puts, and tenants may ask for one with every request.
+pub const BETWEEN_FORCED_FOLDS: Duration = Duration::from_millis(500);
+/// A client's "now" may be this far ahead of the node's.
+pub const NOT_YET_FUTURE: Duration = Duration::from_secs(5);
+/// Each group that was written costs a put in this time, and each search reads the files of as long.
+pub const SORT_EVERY: Duration = Duration::from_secs(120);
+
 // Commands
 
 /// A command can't wait for ever, so it takes a bucket that is silent for this long to be down.

@@ -36,6 +36,8 @@ pub struct History {
     damage_excused_until: Mutex<Duration>,
     /// How many stragglers have been dropped, which only a fault excuses.
     pub dropped: Mutex<u64>,
+    pub bookmarks: Mutex<Vec<crate::travel::Taken>>,
+    is_closed: Mutex<bool>,
 }
 
 impl History {
@@ -46,7 +48,19 @@ impl History {
             deployed: Mutex::default(),
             damage_excused_until: Mutex::default(),
             dropped: Mutex::default(),
+            bookmarks: Mutex::default(),
+            is_closed: Mutex::default(),
         }
+    }
+
+    /// Ends the checking of answers, and gives each object's list.
+    pub fn close(&self) -> Vec<Vec<u64>> {
+        *self.is_closed.lock() = true;
+        self.objects.iter().map(|object| object.lock().seen.clone()).collect()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        *self.is_closed.lock()
     }
 
     pub fn excuse_damage_until(&self, time: Duration) {
@@ -81,6 +95,9 @@ impl History {
     }
 
     pub fn answered(&self, number: usize, floor: usize, list: &[u64]) {
+        if self.is_closed() {
+            return;
+        }
         let known = self.floor(number);
         self.check(number, floor, list);
         for write in list.iter().skip(known) {

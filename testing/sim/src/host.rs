@@ -20,7 +20,7 @@ use crate::{
     machine::true_wall_ms,
 };
 
-const FILE: &str = ".list";
+pub const FILE: &str = ".list";
 /// Entries are spaced out, so that a short list has several pages.
 const ENTRY_BYTES: usize = 128;
 /// Sets the writes that follow from a client's apart from all others.
@@ -123,6 +123,10 @@ impl Host {
     }
 
     pub async fn ring_alarms(self) {
+        if self.member.config().storage.history.is_some() {
+            self.env.spawn(self.clone().take_bookmarks());
+            self.env.spawn(self.clone().tend_history());
+        }
         let mut incarnations = self.member.storage();
         loop {
             let storage = incarnations.borrow_and_update().clone();
@@ -282,7 +286,7 @@ fn deliver(inbox: Option<Inbox>, call: Call, rumour: Option<Rumour>) -> impl Fut
     outcome.map(|outcome| outcome.unwrap_or(Err(Miss::NotHere { epoch: Epoch::default() })))
 }
 
-fn entries(file: &[u8]) -> Vec<u64> {
+pub fn entries(file: &[u8]) -> Vec<u64> {
     let number = |entry: &[u8]| u64::from_le_bytes(entry[..8].try_into().expect("eight bytes"));
     file.chunks(ENTRY_BYTES).map(number).collect()
 }

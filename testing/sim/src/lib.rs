@@ -14,6 +14,7 @@
 //! | `scenes`, `moves` | In runs of their own: bad luck that chance would seldom put together |
 //! | `disk`, `followers` | In runs of their own: followers' disks, which lose power, go back in time or stay away |
 //! | `wound_back` | In runs of its own: an operator who puts back an old copy of the control files |
+//! | `travel` | Those who take bookmarks, and go back to them |
 //! | `handover` | In runs of its own: one workerd, as its objects leave it |
 
 mod clients;
@@ -37,6 +38,7 @@ mod scribes;
 mod seeded;
 mod store;
 mod swaps;
+mod travel;
 mod upgrade;
 mod wound_back;
 
@@ -53,7 +55,7 @@ pub use swaps::StandIn;
 pub use wound_back::run_wound_back;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 72] = [
+pub const FLAWS: [(&str, &str); 74] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -63,6 +65,8 @@ pub const FLAWS: [(&str, &str); 72] = [
     ("early-reply", "output doesn't wait for the commits before it"),
     ("hearer-goes-free", "an object's output doesn't wait for the commits that it has heard of"),
     ("hearsay-goes-free", "what an object has heard of is passed to a third as if it were saved"),
+    ("heir-owes-nothing", "nobody writes the undos of a dead node's last commits"),
+    ("bookmark-in-tail", "a bookmark names a state that no fold has ended at"),
     ("no-lease-check", "reads are answered on a lease that has run out"),
     ("earlier-put", "a read is confirmed by a put that was sent before it"),
     ("output-after-release", "an object answers after its shard was released"),

@@ -9,7 +9,7 @@ use crate::{
     Clients, Cluster, CutKind, Lie, Report, Shape, Side, Sim, Violation,
     faults::LONGEST,
     followers, moves,
-    seeded::{converge, run_seed_with_followers, run_seed_with_moves},
+    seeded::{converge, run_seed_with_followers, run_seed_with_history, run_seed_with_moves},
 };
 
 /// Long enough for a failover.
@@ -61,6 +61,8 @@ pub enum Scene {
     DiskBarelyOld,
     /// An owner loses all but its followers, the store last, and writes on
     OnlyFollowersLeft,
+    /// A seed's own faults with history, some among moves or followers. At the end, bookmarks must lead back
+    History,
 }
 
 impl Scene {
@@ -92,6 +94,7 @@ impl Scene {
             "old-disk-votes" | "damaged-journal-votes" => Some(Self::SpoiledDisks),
             "last-vote-unawaited" => Some(Self::DiskBarelyOld),
             "ended-stream-answers" => Some(Self::OnlyFollowersLeft),
+            "heir-owes-nothing" | "bookmark-in-tail" => Some(Self::History),
             _ => None,
         }
     }
@@ -100,6 +103,7 @@ impl Scene {
         match self {
             Self::MovesAmongFaults => return run_seed_with_moves(seed),
             Self::FollowersAmongFaults => return run_seed_with_followers(seed),
+            Self::History => return run_seed_with_history(seed),
             _ => {}
         }
         Sim::run(seed, async move |sim: Sim| {
@@ -142,7 +146,8 @@ impl Scene {
             | Self::LeaderOnIsland
             | Self::SealOverwritten
             | Self::ClonedMachine
-            | Self::MovesAmongFaults => usual,
+            | Self::MovesAmongFaults
+            | Self::History => usual,
             Self::FollowersAmongFaults | Self::PowerLoss | Self::BestCopyLate | Self::SpoiledDisks => {
                 Shape { nodes: 3 + seed as usize % 3, has_followers: true, ..usual }
             }
@@ -173,7 +178,7 @@ impl Scene {
             others
         };
         match self {
-            Self::MovesAmongFaults | Self::FollowersAmongFaults => {}
+            Self::MovesAmongFaults | Self::FollowersAmongFaults | Self::History => {}
             Self::PowerLoss => followers::lose_power(cluster, clients).await,
             Self::BestCopyLate => followers::lose_the_best_copy(cluster).await,
             Self::SpoiledDisks => followers::spoil_disks(cluster, clients).await,

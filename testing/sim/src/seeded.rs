@@ -16,7 +16,7 @@ use crate::{
     executor::WORLD,
     faults::{self, Fault},
     host::Call,
-    moves, scribes, upgrade,
+    moves, scribes, travel, upgrade,
 };
 
 const TORMENT: Duration = Duration::from_secs(30);
@@ -49,17 +49,21 @@ impl Report {
 }
 
 pub fn run_seed(seed: u64) -> Result<Report, Violation> {
-    Sim::run(seed, move |sim| run(sim, seed % 4 == 3, false, false))
+    Sim::run(seed, move |sim| run(sim, seed % 4 == 3, false, false, false))
 }
 
 /// The same while nodes keep draining and joining, so that most faults meet stragglers.
 pub(crate) fn run_seed_with_moves(seed: u64) -> Result<Report, Violation> {
-    Sim::run(seed, move |sim| run(sim, true, true, false))
+    Sim::run(seed, move |sim| run(sim, true, true, false, false))
 }
 
 /// The same with followers, whose disks come back, but for one.
 pub(crate) fn run_seed_with_followers(seed: u64) -> Result<Report, Violation> {
-    Sim::run(seed, move |sim| run(sim, seed % 2 == 1, seed % 4 == 3, true))
+    Sim::run(seed, move |sim| run(sim, seed % 2 == 1, seed % 4 == 3, true, false))
+}
+
+pub(crate) fn run_seed_with_history(seed: u64) -> Result<Report, Violation> {
+    Sim::run(seed, move |sim| run(sim, seed % 4 == 3, seed % 2 == 1, seed % 4 == 2, true))
 }
 
 pub(crate) fn draw_shape(sim: &Sim) -> Shape {
@@ -93,8 +97,15 @@ pub(crate) fn draw_shape(sim: &Sim) -> Shape {
     }
 }
 
-async fn run(sim: Sim, objects_call_each_other: bool, keeps_moving: bool, has_followers: bool) -> Report {
+async fn run(
+    sim: Sim,
+    objects_call_each_other: bool,
+    keeps_moving: bool,
+    has_followers: bool,
+    has_history: bool,
+) -> Report {
     let (dice, mut shape) = (&sim.dice, draw_shape(&sim));
+    shape.storage.history = has_history.then_some(travel::OPTIONS);
     if has_followers {
         shape = Shape { has_followers, nodes: dice.pick(&[3, 4, 4, 5]) + 2 * (shape.regions - 1), ..shape };
     }
@@ -132,7 +143,9 @@ async fn run(sim: Sim, objects_call_each_other: bool, keeps_moving: bool, has_fo
     tracing::info!("starting again from the bucket");
     cluster.nodes().into_iter().chain(cluster.coordinators()).for_each(|process| sim.kill(process));
     let terms = converge(&cluster, &tenants).await;
-    if dice.per_mille(250) {
+    if has_history {
+        travel::go_back(&cluster).await;
+    } else if dice.per_mille(250) {
         lose_last_put(&cluster).await;
     } else if dice.per_mille(400) {
         scribes::damage_last_slots(&cluster).await;

@@ -14,9 +14,9 @@ use clap::Parser;
 use futures::future::join_all;
 use leasehold_bucket::{Bucket, BucketUrl, Buckets};
 use leasehold_model::{
-    Env, Epoch, GroupId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick,
+    Env, Epoch, Format, GroupId, Incarnation, Kind, NamespaceId, ObjectId, ObjectKey, ShardId, Tick,
 };
-use leasehold_storage::{Assignment, EstateId, OpenObject, Options, Storage, settle};
+use leasehold_storage::{Assignment, EstateId, HistoryOptions, OpenObject, Options, Storage, settle};
 
 use crate::{store::Counted, traffic::Sale};
 
@@ -45,6 +45,9 @@ struct Arguments {
     /// Then kill the node, and restore this many objects to disk on an heir
     #[arg(long, default_value_t = 0)]
     restore: usize,
+    /// Keep history, as a node does
+    #[arg(long)]
+    history: bool,
 }
 
 fn key(number: usize) -> ObjectKey {
@@ -66,6 +69,7 @@ fn start(
     let (env, incarnation) = (Env::system(), Incarnation::random(&Env::system()));
     let storage =
         Storage::start(env, buckets.clone(), buckets.control().clone(), incarnation, options.clone());
+    storage.allow_format(Format::NEWEST);
     storage.extend_lease(Tick(Duration::MAX));
     let assign = |shard| Assignment { shard: ShardId(shard), epoch: Epoch(epoch), source: source.clone() };
     storage.adopt((0..SHARDS).map(assign).collect());
@@ -79,12 +83,13 @@ fn cpu_seconds() -> f64 {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() {
-    let Arguments { bucket, latency_ms, rate, seconds, window, puts_per_second, put_burst, restore } =
+    let Arguments { bucket, latency_ms, rate, seconds, window, puts_per_second, put_burst, restore, history } =
         Parser::parse();
     let env = Env::system();
     let store = Arc::new(Counted::new(bucket.map(|url| url.open().expect("opening the bucket")), latency_ms));
     let buckets = Buckets::new(Bucket::new(BucketUrl::memory("measured"), store.clone()));
-    let options = Options { window, puts_per_second, put_burst, ..Options::default() };
+    let history = history.then_some(HistoryOptions { retention: Duration::MAX, kinds: |_| true });
+    let options = Options { window, puts_per_second, put_burst, history, ..Options::default() };
     let (incarnation, storage) = start(&buckets, &options, 1, None);
 
     let sale = Sale::record(&env, (rate * seconds) as usize);
@@ -111,7 +116,7 @@ async fn main() {
     let count = waits.len() as f64;
     let at = |share: f64| waits[(count * share) as usize];
     println!(
-        "p50 {:.1} ms, p99 {:.1} ms, p99.9 {:.1} ms; a write: {:.3} requests, {:.0} B logged, {:.0} B packed, {:.1} µs CPU",
+        "p50 {:.1} ms, p99 {:.1} ms, p99.9 {:.1} ms; a write: {:.3} requests, {:.0} B logged, {:.0} B in packs and history, {:.1} µs CPU",
         at(0.5),
         at(0.99),
         at(0.999),

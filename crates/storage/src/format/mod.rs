@@ -14,6 +14,7 @@ mod sheet;
 mod step;
 #[cfg(test)]
 pub(crate) mod tests;
+mod undo;
 mod wire;
 
 pub use bequest::{Bequest, ListedParty, Listing, PartyId};
@@ -29,6 +30,7 @@ pub use patch::{FilePatch, MAX_FILE_BYTES, Patch, Suffix};
 pub use segment::{Commit, Fingerprint, Record, Segment, Touched};
 pub use shards::{Epochs, ShardSet};
 pub use sheet::{Alarm, AlarmBlock, AlarmSpan, Run, SHEET_BLOCKS, Sheet, Summary, alarms_of};
-pub use step::{Checksum, Head, Step};
+pub use step::{Checksum, Head, Stamp, Step};
+pub use undo::{Contents, Owed, PastState, Reversal, Since, Undo, UndoBlock, UndoSpan, Version};
 pub use wire::{Decoded, Malformed, Wire, ensure};
 pub(crate) use wire::{wire_enum, wire_struct};

@@ -32,6 +32,16 @@ impl PageDiff {
         Self::gather(page, std::iter::once(0..PAGE_BYTES))
     }
 
+    /// The difference that takes this one back, where `old` is the page that it was made against.
+    pub fn reversed(&self, old: &Page) -> Self {
+        let (mut out, mut at) = (self.0.to_vec(), 0);
+        for (range, _) in self.extents() {
+            at += HEADER_BYTES + range.len();
+            out[at - range.len()..at].copy_from_slice(&old[range]);
+        }
+        Self(out.into())
+    }
+
     /// The bytes of `page` in `ranges`, which are sorted by start and may overlap.
     fn gather(page: &Page, ranges: impl Iterator<Item = Range<usize>>) -> Self {
         let mut joined: Vec<Range<usize>> = Vec::new();

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use leasehold_model::{Epoch, ObjectKey, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Decoded, Epochs, Framed, Listing, Malformed, Manifest, Patch, Place, Step, Wire, wire_struct};
+use super::{
+    Decoded, Epochs, Framed, Listing, Malformed, Manifest, Patch, Place, Reversal, Step, Wire, wire_struct,
+};
 
 /// A short stand-in for an object's key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,9 +26,22 @@ pub struct Commit {
     pub epoch: Epoch,
     pub step: Step,
     pub patch: Patch,
+    /// It is not stored.
+    pub reversal: Option<Box<Reversal>>,
 }
 
-wire_struct!(Commit { place, epoch, step, patch });
+impl Wire for Commit {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.place, self.epoch).put(out);
+        self.step.put(out);
+        self.patch.put(out);
+    }
+
+    fn take(input: &mut Bytes) -> Decoded<Self> {
+        let ((place, epoch), (step, patch)) = Wire::take(input)?;
+        Ok(Self { place, epoch, step, patch, reversal: None })
+    }
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Record {

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use leasehold_model::ObjectKey;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::wire_struct;
+use super::{Decoded, Version, Wire, ensure, wire_struct};
 
 /// The checksum of all of an object's files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Checksum(pub [u8; 8]);
 
 impl Checksum {
@@ -18,6 +19,27 @@ impl Checksum {
 
 wire_struct!(Checksum { 0 });
 
+/// When a commit was made, in 1,024ths of a millisecond since 1970. The fraction only keeps an object's commits apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(pub u64);
+
+impl Stamp {
+    /// Of an object with no history, or one that was last written below format 5.
+    pub const NONE: Self = Self(0);
+
+    pub fn ms(self) -> u64 {
+        self.0 >> 10
+    }
+
+    /// One that is over a second ahead is not followed, or a clock that was once wrong would misdate every later commit.
+    #[must_use]
+    pub fn next(self, now_ms: u64) -> Self {
+        Self(if (now_ms..now_ms + 1000).contains(&self.ms()) { self.0 + 1 } else { now_ms.max(1) << 10 })
+    }
+}
+
+wire_struct!(Stamp { 0 });
+
 /// All that is known of an object without reading its files.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Head {
@@ -25,10 +47,17 @@ pub struct Head {
     pub size: u64,
     pub alarm_ms: Option<u64>,
     pub name: Option<Arc<str>>,
+    /// Of its last commit.
+    pub stamp: Stamp,
 }
 
 impl Head {
-    pub const NOTHING: Self = Self { checksum: Checksum::NOTHING, size: 0, alarm_ms: None, name: None };
+    pub const NOTHING: Self =
+        Self { checksum: Checksum::NOTHING, size: 0, alarm_ms: None, name: None, stamp: Stamp::NONE };
+
+    pub fn version(&self) -> Version {
+        (self.stamp, self.checksum)
+    }
 
     pub fn exists(&self) -> bool {
         self.checksum != Checksum::NOTHING || self.alarm_ms.is_some()
@@ -41,7 +70,24 @@ impl Head {
     }
 }
 
-wire_struct!(Head { checksum, size, alarm_ms, name });
+/// The stamp shares the name's flag, so a head without one is as every release reads it.
+impl Wire for Head {
+    fn put(&self, out: &mut Vec<u8>) {
+        let stamp = Some(self.stamp).filter(|stamp| *stamp != Stamp::NONE);
+        ((self.checksum, self.size), self.alarm_ms).put(out);
+        out.push(u8::from(self.name.is_some()) | u8::from(stamp.is_some()) << 1);
+        self.name.iter().for_each(|name| name.put(out));
+        stamp.iter().for_each(|stamp| stamp.put(out));
+    }
+
+    fn take(input: &mut Bytes) -> Decoded<Self> {
+        let (((checksum, size), alarm_ms), flags): (_, u8) = Wire::take(input)?;
+        ensure(flags < 4, "a flag is neither set nor clear")?;
+        let name = (flags & 1 != 0).then(|| Wire::take(input)).transpose()?;
+        let stamp = if flags & 2 != 0 { Wire::take(input)? } else { Stamp::NONE };
+        Ok(Self { checksum, size, alarm_ms, name, stamp })
+    }
+}
 
 /// A commit, a piece of a large one, or several of those in a row.
 #[derive(Clone, Debug, PartialEq)]

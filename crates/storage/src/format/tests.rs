@@ -23,8 +23,13 @@ fn patch() -> Patch {
 
 fn entry() -> Entry {
     let key = ObjectKey { kind: Kind::Durable, namespace: NamespaceId([1; 16]), id: ObjectId([2; 32]) };
-    let after =
-        Head { checksum: Checksum([4; 8]), size: 16384, alarm_ms: Some(1 << 40), name: Some("cart".into()) };
+    let after = Head {
+        checksum: Checksum([4; 8]),
+        size: 16384,
+        alarm_ms: Some(1 << 40),
+        name: Some("cart".into()),
+        ..Head::NOTHING
+    };
     let step = Step { continues: true, unfinished: false, before: Checksum([3; 8]), after };
     Entry { place: (ShardId(70_000), key), step, bytes: 100..300 }
 }
@@ -100,7 +105,7 @@ fn segment() -> Segment {
     let Entry { place, step, .. } = entry();
     let records = vec![
         Record::Adopt(manifest()),
-        Record::Commit(Commit { place, epoch: Epoch(2), step, patch: patch() }),
+        Record::Commit(Commit { place, epoch: Epoch(2), step, patch: patch(), reversal: None }),
         Record::Release(manifest().epochs),
         Record::Discard(manifest().epochs),
         Record::AcceptLoss(manifest().epochs, None),
@@ -142,6 +147,22 @@ fn an_estate_is_read_with_or_without_its_stragglers() {
     let plain = Bequest { parties: Vec::new(), ..bequest() };
     assert_eq!(plain.to_frame(), manifest().to_frame());
     assert_eq!(Bequest::from_frame(&plain.to_frame()), Ok(plain));
+}
+
+#[test]
+fn the_files_of_history_are_still_read() {
+    let mut entry = entry();
+    entry.step.after.stamp = Stamp::NONE.next(1 << 40);
+    let (place, head) = (entry.place, entry.step.after.clone());
+    matches_golden("stamped-index.v1", IndexBlock(vec![entry]));
+    let (after, patch) = ((head.stamp.next(1 << 40), Checksum([5; 8])), Undo::encode(&patch()));
+    let undo = Undo { place, after, before: head.clone(), piece: 2, pieces: 3, ends_session: true, patch };
+    let blocks = vec![UndoSpan { first: place, last: place, bytes: 0..200 }];
+    matches_golden("contents.v1", Contents { namespaces: vec![undo.namespace()], blocks });
+    matches_golden("undos.v1", UndoBlock(vec![undo]));
+    matches_golden("owed.v1", Owed(vec![(place.0, Fingerprint::of(&place.1))]));
+    matches_golden("since.v1", Since(1 << 40));
+    matches_golden("past-state.v1", PastState { head, present: Head::NOTHING });
 }
 
 #[test]

@@ -121,7 +121,7 @@ pub async fn apply(node: Arc<StorageNode>, mut sent: mpsc::UnboundedReceiver<Sen
 
         let mut holdings = node.holdings.write();
         node.alarms.follow(&records);
-        records.into_iter().for_each(|record| holdings.apply(record));
+        node.recorder.apply(&mut holdings, records);
         // Under the lock, so that a fold sees the holdings and their position together.
         node.backlog.send_modify(|backlog| {
             (backlog.applied_through, backlog.is_mid_segment) = (number.next(), slot.is_none());
@@ -129,7 +129,7 @@ pub async fn apply(node: Arc<StorageNode>, mut sent: mpsc::UnboundedReceiver<Sen
             backlog.applied_bytes += bytes;
         });
         if let Some(fold) = node.freeze_wanted.lock().take_if(|_| slot.is_some()) {
-            drop(fold.send((holdings.freeze(), *node.backlog.borrow())));
+            drop(fold.send((node.recorder.freeze(&mut holdings), *node.backlog.borrow())));
         }
         drop(holdings);
 

@@ -61,6 +61,8 @@ struct View {
     control: BucketUrl,
     /// The large packs that lack a sheet, once the cluster's format allows those.
     unsheeted: BTreeSet<FileId>,
+    /// History may lead back from a deletion that is later.
+    forgettable_ms: u64,
 }
 
 impl View {
@@ -71,13 +73,15 @@ impl View {
         damaged.lock().retain(|_, since| node.env.now() - *since < QUARANTINE);
         unavailable.extend(damaged.lock().keys().cloned());
         let layers = node.holdings.read().manifest.layers.clone();
+        unavailable.extend(node.debts.held());
         let [bucket, control] = [&node.bucket, node.files.buckets.control()].map(|it| it.url().clone());
         let has_sheets = *node.format.lock() >= Format::V0_4;
         let large =
             layers.iter().map(|layer| &layer.pack).filter(|pack| has_sheets && node.files.is_large(pack));
         let unsheeted = large.filter(|pack| pack.index.blocks.iter().any(|block| block.entries.is_some()));
         let unsheeted = unsheeted.map(|pack| FileId::clone(&pack.id)).collect();
-        Self { layers, unavailable, forgotten: forgotten.lock().clone(), bucket, control, unsheeted }
+        let (forgotten, forgettable_ms) = (forgotten.lock().clone(), node.recorder.forgettable_ms());
+        Self { layers, unavailable, forgotten, bucket, control, unsheeted, forgettable_ms }
     }
 
     fn is_free(&self, layer: &Layer) -> bool {
@@ -133,11 +137,12 @@ impl View {
         Some((index..index + 1, self.candidate(layer).live))
     }
 
-    /// A deleted object leaves no trace once there is nothing older for its last step to hide.
+    /// A deleted object leaves no trace once there is nothing older for its last step to hide, and no history to lead back from it.
     fn is_needed(&self, older: usize, place: &Place, chain: &Chain) -> bool {
         let has_it = |layer: &Layer| layer.shards.contains(place.0) && layer.pack.index.has(place);
         !self.forgotten.contains(&place.1.namespace)
             && (chain.head().exists()
+                || chain.head().stamp.ms() > self.forgettable_ms
                 || !chain.unfinished().is_empty()
                 || self.layers[..older].iter().any(has_it))
     }

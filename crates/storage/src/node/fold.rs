@@ -47,7 +47,7 @@ impl StorageNode {
             let mut holdings = self.holdings.write();
             let at = *self.backlog.borrow();
             if !at.is_mid_segment || flaw("fold-mid-segment") {
-                return (holdings.freeze(), at);
+                return (self.recorder.freeze(&mut holdings), at);
             }
             *self.freeze_wanted.lock() = Some(wanted);
         }
@@ -72,7 +72,10 @@ impl StorageNode {
         let (frozen, at) = self.freeze().await;
         let mut layer = None;
         if !frozen.is_empty() {
-            layer = self.pack_writer().write(frozen.chains()).await.expect("a fold reads only memory");
+            let id = self.pins.lock().new_file();
+            let folded = self.record_fold(&id);
+            layer = self.writer_of(id).write(frozen.chains()).await.expect("a fold reads only memory");
+            _ = folded.send(layer.clone());
         }
         self.holdings.write().thaw(layer.clone());
         self.backlog.send_modify(|backlog| {
@@ -135,9 +138,9 @@ pub async fn fold(node: Arc<StorageNode>) {
         }
         intervals = 0;
         let waiters = std::mem::take(&mut *node.compaction.checkpoint_wanted.lock());
-        let mut checkpoint = {
+        let (mut checkpoint, recorded) = {
             let _folding = node.folding.lock().await;
-            node.checkpoint(node.fold_tail().await)
+            (node.checkpoint(node.fold_tail().await), node.recorder.folds())
         };
         let summary;
         (summary, checkpoint) = env
@@ -149,6 +152,7 @@ pub async fn fold(node: Arc<StorageNode>) {
             .await;
         if waiters.is_empty()
             && summary == last
+            && recorded.secured == recorded.begun
             && checkpoint.replay_from.0 - replay_from.0 < IDLE_SLOTS.min(options.fold_slots)
         {
             continue;
@@ -158,11 +162,13 @@ pub async fn fold(node: Arc<StorageNode>) {
         let frame = env.offload(move || checkpoint.to_frame()).await;
         node.files.write_manifest(&node.bucket, &id, frame).await;
         metrics::counter!("leasehold_storage_checkpoints_total").increment(1);
+        node.recorder.until_written(recorded.begun).await;
         node.restate_away();
         node.until_logged(node.outbox.announce(id.number)).await;
         let witness = node.outbox.fresh_segment();
         node.until_logged(witness).await;
         node.backlog.send_modify(|backlog| backlog.checkpoint = Some(id.number));
+        node.recorder.secure(recorded.begun);
         waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         trim_below.send_replace(replay_from);
     }

@@ -180,6 +180,20 @@ impl GrantTable {
         (!matches!(held.phase, Phase::Discarded)).then_some(&mut held.phase)
     }
 
+    /// The epoch at which an object's shard is served here. `None` means wait.
+    pub fn readiness(&self, (shard, key): Place) -> Option<Result<Epoch, OpenError>> {
+        match self.shards.get(&shard).map(|held| (&held.phase, held.epoch)) {
+            None | Some((Phase::Released(_) | Phase::Discarded, _)) => Some(Err(OpenError::NotHere)),
+            Some((Phase::Unreadable(fault), _)) => Some(Err(Fault::clone(fault).opening(key))),
+            Some((Phase::Adopting | Phase::Forgiven(..) | Phase::Leaving, _)) => None,
+            Some((Phase::Serving, epoch)) => Some(Ok(epoch)),
+        }
+    }
+
+    pub fn served_at(&self, shard: ShardId) -> Option<Epoch> {
+        self.shards.get(&shard).filter(|held| matches!(held.phase, Phase::Serving)).map(|held| held.epoch)
+    }
+
     pub fn has_holders(&self, shard: ShardId) -> bool {
         self.granted.contains_key(&shard)
     }
@@ -271,19 +285,14 @@ impl GrantTable {
 
     /// `None` means wait.
     fn grant(&mut self, place @ (shard, key): Place, insist: bool) -> Option<Result<Arc<Grant>, OpenError>> {
-        let Some(&Shard { epoch, ref phase, .. }) = self.shards.get(&shard) else {
-            return Some(Err(OpenError::NotHere));
-        };
         if let Some(node) = self.away.node_of(&place) {
             return (!insist).then_some(Err(OpenError::At(node)));
         }
-        match phase {
-            Phase::Released(_) | Phase::Discarded => return Some(Err(OpenError::NotHere)),
-            Phase::Unreadable(fault) => return Some(Err(Fault::clone(fault).opening(key))),
-            Phase::Adopting | Phase::Forgiven(..) | Phase::Leaving => return None,
-            Phase::Serving if !insist && self.reserved.contains(&place) => return None,
-            Phase::Serving => {}
-        }
+        let epoch = match self.readiness(place)? {
+            Ok(_) if !insist && self.reserved.contains(&place) => return None,
+            Ok(epoch) => epoch,
+            Err(error) => return Some(Err(error)),
+        };
         let holders = self.granted.entry(shard).or_default();
         if let Some(holder) = holders.get(&key) {
             if insist {

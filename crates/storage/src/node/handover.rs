@@ -184,6 +184,7 @@ impl StorageNode {
 
     async fn take_in(self: &Arc<Self>, Bequest { manifest: estate, mut parties }: Bequest, noted: Noted) {
         estate.layers.iter().for_each(|layer| self.pins.lock().watch(&layer.pack.id));
+        self.inherit_debts(&estate.layers);
         // Queued under the lock, so that it can't follow the shard's release or discard.
         let queued = self.grants.update(|grants| {
             let mut shards = estate.epochs.clone();
@@ -261,6 +262,7 @@ impl StorageNode {
         let (slot, parties) = slot.await;
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
         self.fold_through(slot).await;
+        let recorded = self.recorder.folds().begun;
         self.fold_now.notify_one();
 
         let manifest = {
@@ -273,6 +275,7 @@ impl StorageNode {
             self.give_notice(&id, &bequest);
         }
         self.files.write_manifest(&self.bucket, &id, bequest.to_frame()).await;
+        self.recorder.until_written(recorded).await;
         let manifest = bequest.manifest;
         let packs = manifest.layers.iter().map(|layer| layer.pack.id.clone());
         let pins: Arc<[_]> = packs.chain([id.clone()]).collect();

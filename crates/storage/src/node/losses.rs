@@ -178,13 +178,14 @@ impl StorageNode {
                 self.wind_back(place).await;
             }
         }
+        self.restart_history().await;
         let slot = self.outbox.push(Record::AcceptLoss(shards, None), 0);
         self.backlog_until(|backlog| backlog.applied_through > slot).await;
         self.wind_backs.fetch_add(1, Relaxed);
     }
 
     /// A deleted namespace is erased pack by pack, which leaves gaps meanwhile.
-    fn is_forgotten(&self, (_, key): &Place) -> bool {
+    pub(super) fn is_forgotten(&self, (_, key): &Place) -> bool {
         self.compaction.forgotten.lock().contains(&key.namespace)
     }
 

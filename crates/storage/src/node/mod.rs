@@ -8,6 +8,7 @@
 //! | `gate`, `joint` | Output is let go once its batch is saved |
 //! | `apply` | The saved records update the holdings and the alarm index |
 //! | `fold` | Every few seconds they become a pack, and the log is trimmed |
+//! | `history` | What takes them back is written beside each fold |
 //! | `compact` | Packs are merged |
 //!
 //! The commit of an object whose shard has left goes through `stragglers` to the new owner's `outbox`.
@@ -21,6 +22,7 @@ mod foresight;
 mod gate;
 mod grants;
 mod handover;
+mod history;
 mod joint;
 mod listing;
 mod losses;
@@ -51,6 +53,7 @@ use tokio::sync::{Notify, oneshot, watch};
 pub use alarms::DueAlarm;
 pub use gate::Gate;
 pub use grants::ShardLoad;
+pub use history::{Bookmark, HISTORY_PREFIX, History, HistoryError, HistoryOptions, Keeper, Rounds};
 pub use joint::{JointGate, Unsaved};
 pub use losses::Barred;
 pub use object::OpenObject;
@@ -61,6 +64,7 @@ pub use stragglers::{Heir, Owners};
 
 use crate::{
     Deposed, Descent,
+    format::FileId,
     holdings::{Frozen, Holdings},
     packs::{Files, PackWriter},
 };
@@ -94,7 +98,7 @@ struct Backlog {
 }
 
 /// No two of these locks are held at once, except that `grants` may be held to take another, `pins` to take `descent`, and
-/// `holdings` to take `freeze_wanted`, the forgotten namespaces or the alarms, in that order. A grant's course may
+/// `holdings` to take `freeze_wanted`, the forgotten namespaces or the alarms, in that order, or those of history. A grant's course may
 /// be held to take its process's ties, and either to take a party's queue.
 struct StorageNode {
     env: Env,
@@ -127,6 +131,8 @@ struct StorageNode {
     alarms: alarms::Alarms,
     pins: Mutex<pins::Pins>,
     compaction: compact::Compaction,
+    recorder: history::Recorder,
+    debts: history::Debts,
     fold_now: Notify,
     /// Held while losses are being accepted.
     accepting: Arc<tokio::sync::Mutex<()>>,
@@ -145,6 +151,10 @@ impl StorageNode {
 
     fn pack_writer(&self) -> PackWriter {
         let id = self.pins.lock().new_file();
+        self.writer_of(id)
+    }
+
+    fn writer_of(&self, id: Arc<FileId>) -> PackWriter {
         PackWriter::new(&self.files, &self.bucket, id).in_format(*self.format.lock())
     }
 

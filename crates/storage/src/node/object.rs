@@ -18,11 +18,11 @@ use self::arrival::Arriving;
 pub use self::arrival::LargeRestores;
 use super::{Backlog, Gate, StorageNode, grants::Hold, stragglers::message::Deed};
 use crate::{
-    Change, CommitError, Deposed, Fault, OpenError, Sighting,
-    format::{Checksum, Commit, Fingerprint, Head, Patch, Place, Record, Step},
+    Change, CommitError, Deposed, Fault, OpenError, PAGE_BYTES, PastState, Sighting,
+    format::{Checksum, Commit, Fingerprint, Head, Patch, Place, Record, Reversal, Stamp, Step, Suffix},
     image::Image,
     packs::{Chain, Link},
-    restore::{Disk, NOTE, Restored, Sink, restore, restore_large},
+    restore::{Disk, NOTE, PROMISE, Restored, Sink, is_aside, restore, restore_large},
 };
 
 /// What a record costs in memory beyond its change.
@@ -39,6 +39,7 @@ struct State {
     /// What a restore reads. It is let go afterwards, since it pins its packs.
     links: Vec<Link>,
     note: Option<Arc<[u8]>>,
+    promise: Option<Arc<[u8]>>,
     staged: bool,
     bulk: bool,
 }
@@ -56,13 +57,21 @@ impl OpenObject {
         Self::sharing(Arc::new(hold), chain)
     }
 
-    fn sharing(hold: Arc<Hold>, chain: &Chain) -> Result<Self, OpenError> {
-        let head = if chain.head().exists() { chain.head().clone() } else { Head::NOTHING };
+    pub(super) fn sharing(hold: Arc<Hold>, chain: &Chain) -> Result<Self, OpenError> {
+        let head = chain.head();
+        let head = if head.exists() { head.clone() } else { Head { stamp: head.stamp, ..Head::NOTHING } };
         let is_new = head.checksum == Checksum::NOTHING;
         let links = if is_new { Ok(Vec::new()) } else { chain.to_restore() };
         let links = links.map_err(|fault| fault.opening(hold.grant.place.1))?;
-        let state =
-            State { head, image: is_new.then(Image::default), links, note: None, staged: false, bulk: false };
+        let state = State {
+            head,
+            image: is_new.then(Image::default),
+            links,
+            note: None,
+            promise: None,
+            staged: false,
+            bulk: false,
+        };
         Ok(Self { hold, state: Arc::new(Mutex::new(state)), arriving: OnceLock::new(), is_new })
     }
 
@@ -100,7 +109,7 @@ impl OpenObject {
             .iter()
             .flat_map(Image::suffixes)
             .map(ToString::to_string)
-            .filter(|it| it != NOTE)
+            .filter(|it| !is_aside(it))
             .collect()
     }
 
@@ -121,6 +130,37 @@ impl OpenObject {
             None => change.remove_file(NOTE),
         }
         self.commit(change).inspect(|()| self.state.lock().note = note)
+    }
+
+    /// The [`PastState`] that it is to have before it runs again, once the files have been restored.
+    pub fn promise(&self) -> Option<Arc<[u8]>> {
+        self.state.lock().promise.clone()
+    }
+
+    /// Replaces the promise, and says whether it could. It can't in the middle of its holder's large commit.
+    pub fn commit_promise(&self, past: &PastState) -> Result<bool, CommitError> {
+        let (mut state, mut change) = (self.state.lock(), Change::new());
+        if state.staged {
+            return Ok(false);
+        }
+        // It is replaced in place, since a cut of its file is what shows history the end of a session.
+        let mut page = past.to_bytes().to_vec();
+        page.resize(PAGE_BYTES, 0);
+        change.put_page(PROMISE, 0, &page);
+        self.log(&mut state, change, false)?;
+        state.promise = Some(page.into());
+        Ok(true)
+    }
+
+    /// Has it [wanted back](Self::wanted_back).
+    pub fn ask_back(&self) {
+        self.hold.grant.ask_back();
+    }
+
+    /// With the pieces that have been staged: its head, and all its files.
+    pub(super) fn shape(&self) -> (Head, Vec<Suffix>) {
+        let state = self.state.lock();
+        (state.head.clone(), state.image.iter().flat_map(Image::suffixes).cloned().collect())
     }
 
     /// Whether what was seen in a local copy agrees with the commits and staged pieces so far.
@@ -146,7 +186,8 @@ impl OpenObject {
     }
 
     fn keep(&self, disk: Disk) {
-        self.state.lock().note = disk.note();
+        let mut state = self.state.lock();
+        (state.note, state.promise) = (disk.aside(NOTE), disk.aside(PROMISE));
         disk.keep();
     }
 
@@ -214,7 +255,7 @@ impl OpenObject {
         self.restore(BTreeMap::new()).await
     }
 
-    async fn restore<S: Sink>(&self, sink: S) -> Result<S, OpenError> {
+    pub(super) async fn restore<S: Sink>(&self, sink: S) -> Result<S, OpenError> {
         let links = {
             let state = self.state.lock();
             match (&state.image, state.head.checksum) {
@@ -240,17 +281,16 @@ impl OpenObject {
     /// Queues a change, with any pieces staged before it, for the log. It counts once it is saved,
     /// which the [`gate`](Self::gate) waits for. Files must be restored before they are changed.
     pub fn commit(&self, change: Change) -> Result<(), CommitError> {
-        self.log(change, false)
+        self.log(&mut self.state.lock(), change, false)
     }
 
     /// Queues a piece of a large commit. It counts only if a [`commit`](Self::commit) follows.
     pub fn stage(&self, change: Change) -> Result<(), CommitError> {
-        self.log(change, true)
+        self.log(&mut self.state.lock(), change, true)
     }
 
-    fn log(&self, change: Change, unfinished: bool) -> Result<(), CommitError> {
+    fn log(&self, state: &mut State, mut change: Change, unfinished: bool) -> Result<(), CommitError> {
         let Hold { node, grant } = &*self.hold;
-        let mut state = self.state.lock();
         if node.is_deposed() || grant.is_void(&grant.course()) && !flaw("commit-after-release") {
             return Err(CommitError::Deposed);
         }
@@ -259,9 +299,19 @@ impl OpenObject {
         }
         let bytes = RECORD_BYTES + change.size() as u64;
         let (continues, before) = (state.staged, state.head.checksum);
+        let is_stamped = !unfinished && (state.head.stamp != Stamp::NONE || node.stamps(grant.place.1.kind));
+        let is_recorded = is_stamped && !continues && node.recorder.is_on();
+        let image = state.image.as_ref().filter(|_| is_recorded);
+        let reversal = image.and_then(|image| Reversal::of(&mut change.edits, image, &state.head));
         let patch = state.advance(change).map_err(CommitError::Diverged).inspect_err(|_| grant.diverge())?;
         (state.staged, state.bulk) = (unfinished, bytes > BULK_BYTES);
-        let step = Step { continues, unfinished, before, after: state.head.clone() };
+        if is_stamped {
+            state.head.stamp = state.head.stamp.next(node.env.wall_ms());
+        }
+        let mut step = Step { continues, unfinished, before, after: state.head.clone() };
+        if !step.after.exists() {
+            step.after.name = None;
+        }
         let mut course = grant.course();
         course.checksum = course.checksum.and(Some(step.after.checksum));
         match &mut course.party {
@@ -269,7 +319,7 @@ impl OpenObject {
                 *through = party.push(node, Deed::Commit { key: self.key(), step, patch, bytes })
             }
             None => {
-                let commit = Commit { place: grant.place, epoch: grant.epoch, step, patch };
+                let commit = Commit { place: grant.place, epoch: grant.epoch, step, patch, reversal };
                 grant.committed(node.outbox.push(Record::Commit(commit), bytes));
             }
         }

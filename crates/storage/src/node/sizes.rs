@@ -25,7 +25,9 @@ impl Storage {
         let epochs = BTreeMap::from_iter(group.shards().filter_map(|it| Some((it, self.serving_epoch(it)?))));
         let mut sizes = Sizes::from_iter(epochs.keys().map(|shard| (*shard, BTreeMap::new())));
         let add = |(shard, key): Place, chain: Option<Chain>| {
-            if let Some((of_shard, head)) = sizes.get_mut(&shard).zip(chain.as_ref().map(Chain::head)) {
+            if let Some((of_shard, head)) =
+                sizes.get_mut(&shard).zip(chain.as_ref().map(Chain::head).filter(|head| head.exists()))
+            {
                 let size = of_shard.entry(key.namespace).or_default();
                 size.objects += 1;
                 size.bytes += head.size;

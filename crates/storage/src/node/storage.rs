@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::{
-    DueAlarm, Gate, OpenObject, ShardLoad, StorageNode, apply, compact, fold,
+    DueAlarm, Gate, HistoryOptions, OpenObject, ShardLoad, StorageNode, apply, compact, fold,
     grants::{Hold, Phase},
     pins::Pins,
     scribes::{courier, roster, scribe},
@@ -51,6 +51,8 @@ pub struct Options {
     pub index: IndexLimits,
     /// An alarm that a sheet lists is read between this and twice this long before it is due.
     pub alarm_lead: Duration,
+    /// With none, commits have no stamps, and history is neither recorded nor tended.
+    pub history: Option<HistoryOptions>,
 }
 
 impl Default for Options {
@@ -67,6 +69,7 @@ impl Default for Options {
             scribes_from_rate: 10,
             index: IndexLimits::default(),
             alarm_lead: Duration::from_secs(30),
+            history: None,
         }
     }
 }
@@ -161,6 +164,8 @@ impl Storage {
             stragglers: Default::default(),
             alarms: Default::default(),
             compaction: Default::default(),
+            recorder: Default::default(),
+            debts: Default::default(),
             fold_now: Default::default(),
             accepting: Default::default(),
             wind_backs: Default::default(),
@@ -197,6 +202,7 @@ impl Storage {
     /// Until it is told the cluster's format, it writes only what every release reads.
     pub fn allow_format(&self, format: Format) {
         *self.node.format.lock() = format;
+        self.node.allow_history(format);
     }
 
     /// Lets output go without a store request until then, by [`Env::lease_now`]. A lease never gets shorter.
@@ -406,13 +412,7 @@ impl Storage {
 
     /// `None` unless the shard is served here.
     pub fn serving_epoch(&self, shard: ShardId) -> Option<Epoch> {
-        self.node.grants.read(|grants| {
-            grants
-                .shards
-                .get(&shard)
-                .filter(|held| matches!(held.phase, Phase::Serving))
-                .map(|held| held.epoch)
-        })
+        self.node.grants.read(|grants| grants.served_at(shard))
     }
 
     /// Whether a shard that was held here may have another owner by now, though this log is unsealed.

@@ -1,6 +1,10 @@
 //! An object's history as a chain of steps, wherever their patches lie.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use futures::stream::BoxStream;
 
@@ -163,6 +167,10 @@ impl Table {
 
     pub fn places(&self) -> impl Iterator<Item = &Place> {
         self.0.keys()
+    }
+
+    pub fn meets(&self, places: &RangeInclusive<Place>) -> bool {
+        self.0.range(places.clone()).next().is_some()
     }
 
     pub fn retain(&mut self, keep: impl Fn(&Place) -> bool) {

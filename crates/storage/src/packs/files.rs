@@ -9,7 +9,7 @@ use leasehold_bucket::{Bucket, BucketError, BucketUrl, Buckets, Progress, persis
 use leasehold_log::{first_answer, hedged};
 use leasehold_model::{Env, TimedOut};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::{
     IndexLimits,
@@ -201,6 +201,11 @@ impl Files {
     pub async fn block(&self, file: &FileId, (start, end): Block) -> Result<Bytes, Fault> {
         let cell = self.cache.block(file, (start, end));
         cell.get_or_try_init(|| self.read_uncached(file, start..end)).await.cloned()
+    }
+
+    /// A place in the cache for a block of a file that is no pack.
+    pub fn cached(&self, name: &FileId, block: Block) -> Arc<OnceCell<Bytes>> {
+        self.cache.block(name, block)
     }
 
     /// Caches a pack that was just written whole, since its objects are the likeliest to be reopened.

@@ -16,7 +16,7 @@ mod unreachable;
 mod walk;
 mod writer;
 
-pub use chain::{Body, Chain, Chains, Link, Table};
+pub use chain::{Body, Chain, Chains, Link, Table, are_joined, since_base};
 pub use files::{Files, MANIFEST_COPIES};
 pub use indexes::{BLOCKS_AT_ONCE, IndexLimits};
 pub use merge::Merge;

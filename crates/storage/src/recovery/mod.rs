@@ -29,7 +29,7 @@ pub use mend::inherit_or_mend;
 pub use portion::{Finding, Portion, Problems};
 pub use replay::prepared::{Prepared, prepare};
 pub use returned::read_settled_log;
-pub use settle::{Known, erase_log, settle};
+pub use settle::{Known, SETTLER_NUMBERS, erase_log, settle};
 pub use sweep::{Roots, SweepError, Swept, sweep};
 pub use traces::{Descents, Stage, SweptBy, Tenure, Trace, Traces};
 

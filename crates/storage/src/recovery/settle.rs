@@ -21,7 +21,7 @@ use crate::{
 
 /// Settlers take random numbers from here up, so that they can't collide with the incarnation or
 /// with each other.
-pub(super) const SETTLER_NUMBERS: u64 = 1 << 63;
+pub const SETTLER_NUMBERS: u64 = 1 << 63;
 /// A recorded loss bars its objects until an operator acts, so damage must first be found by this
 /// many readings in a row. Sound objects wait meanwhile.
 const READINGS: u32 = 2;

@@ -6,6 +6,7 @@ mod bounds;
 mod damage;
 mod gates;
 mod handover;
+mod history;
 mod jurisdictions;
 mod losses;
 mod lost_region;

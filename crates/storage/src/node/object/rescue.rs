@@ -10,7 +10,13 @@ use std::{
 use futures::future::OptionFuture;
 
 use super::{Arriving, Hold, OpenObject};
-use crate::{Change, OpenError, format::PAGE_BYTES, image::offset, packs::Chain, restore::NOTE};
+use crate::{
+    Change, OpenError,
+    format::PAGE_BYTES,
+    image::offset,
+    packs::Chain,
+    restore::{NOTE, PROMISE},
+};
 
 const PIECE_BYTES: u64 = 1 << 20;
 
@@ -72,8 +78,13 @@ impl OpenObject {
         let anew = Self::sharing(self.hold.clone(), &Chain::default())?;
         for (suffix, length) in lengths {
             let mut change = Change::new();
-            if let Some(note) = self.note().filter(|_| suffix.as_str() == NOTE) {
-                change.put_file(NOTE, &note);
+            let aside = match suffix.as_str() {
+                NOTE => self.note(),
+                PROMISE => self.promise(),
+                _ => None,
+            };
+            if let Some(content) = aside {
+                change.put_file(suffix.as_str(), &content);
                 anew.stage(change)?;
                 continue;
             }

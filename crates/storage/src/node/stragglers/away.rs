@@ -186,7 +186,13 @@ impl StorageNode {
             changed.insert(key, checksum.map(|(_, after)| after));
             party.taken += 1;
             if let Deed::Commit { key, step, patch, bytes } = Arc::unwrap_or_clone(deed) {
-                records.push(Record::Commit(Commit { place: (shard, key), epoch, step, patch }));
+                records.push(Record::Commit(Commit {
+                    place: (shard, key),
+                    epoch,
+                    step,
+                    patch,
+                    reversal: None,
+                }));
                 all_bytes += bytes;
             }
             true
