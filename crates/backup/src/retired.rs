@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use leasehold_bucket::{BucketUrl, first_answer};
 use leasehold_model::{Env, NamespaceId};
-use leasehold_storage::STATE_PREFIX;
+use leasehold_storage::{HISTORY_PREFIX, STATE_PREFIX};
 
 use crate::Source;
 
@@ -34,7 +34,7 @@ impl Source {
         let (env, retired) = (Env::system(), self.newest.lock().retired.clone());
         let judge = async |url: BucketUrl| {
             let (bucket, mut is_needed) = (self.buckets.open(&url).ok()?, led_to.contains(&url));
-            for folder in [STATE_PREFIX, BODIES] {
+            for folder in [STATE_PREFIX, BODIES, HISTORY_PREFIX] {
                 is_needed =
                     is_needed || !first_answer(&env, 0, || bucket.list(folder)).await.ok()?.is_empty();
             }

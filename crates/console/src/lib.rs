@@ -10,6 +10,7 @@ mod locate;
 mod outages;
 mod overview;
 mod pages;
+mod past;
 mod report;
 mod roster;
 mod samples;
@@ -102,6 +103,7 @@ impl Console {
             .route("/client/v4/operator/deployments", get(catalog::deployments))
             .route("/client/v4/operator/deployments/{tenant}/{function}", get(catalog::history))
             .route("/client/v4/operator/known-tenants", get(catalog::tenants))
+            .route("/client/v4/operator/past/{tenant}", get(past::of_tenant))
             .route("/client/v4/operator/roster", get(roster::show))
             .route("/client/v4/operator/roster/{role}/{name}", delete(roster::forget))
             .route("/client/v4/operator/objects/{namespace}/{id}", get(locate::in_cluster))

@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = &files![
     "logs.js",
     "main.js",
     "nodes.js",
+    "past.js",
     "phases.js",
     "plot.js",
     "sales.js",

@@ -40,4 +40,8 @@ await inConsole(async ({ page, see, shoot, signIn, settings: { token } }) => {
   await page.getByLabel("Period of usage").selectOption("This month");
   await see("#usage tbody tr:first-child td:first-child", /^\d{4}-\d\d-\d\d 00:00$/);
   await shoot("failing-tenant");
+
+  await page.locator("#tenants").getByRole("button", { name: "dev", exact: true }).click();
+  await see("#past-summary", /^for dev, whose history takes \d/);
+  await see("#past tbody tr", /Class\d{4}-.*leasehold revert --tenant dev --namespace \w+\/\w+ --at/);
 });

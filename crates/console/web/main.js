@@ -5,6 +5,7 @@ import { compare, report } from "./events.js";
 import { ask, Feed, signOut } from "./feed.js";
 import { problemsOf, showHealth } from "./health.js";
 import { colourOf, processesOf, showNodes } from "./nodes.js";
+import { followPast, showPast } from "./past.js";
 import { showPhases } from "./phases.js";
 import { plottedThrough, showPlots } from "./plot.js";
 import { sales, showSales } from "./sales.js";
@@ -70,6 +71,7 @@ function showTables() {
   showHistory(history, chosen.function);
   showSales();
   showUsage();
+  showPast();
 }
 
 /** @param {Event} event */
@@ -82,6 +84,7 @@ function chooseTenant(event) {
   chosen.tenant = name === chosen.tenant ? undefined : name;
   deployments.restart();
   followUsage(chosen.tenant);
+  followPast(chosen.tenant);
   showTables();
 }
 

@@ -143,6 +143,19 @@ interface Deployment {
   modified_ms: number;
 }
 
+interface Restorable {
+  /** A database has none. */
+  function: string | null;
+  name: string;
+  from_ms: number;
+}
+
+interface Past {
+  namespaces: Restorable[];
+  bytes: number;
+  is_shared: boolean;
+}
+
 interface PastDeployment {
   created_ms: number;
   versions: [string, number][];

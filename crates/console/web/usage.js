@@ -32,7 +32,7 @@ export function followUsage(name) {
 }
 
 /** @param {number} value */
-function bytes(value) {
+export function bytes(value) {
   const power = Math.min(4, Math.floor(Math.log10(value || 1) / 3));
   return `${Number((value / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }

@@ -39,6 +39,7 @@ pub async fn follow(node: Arc<ObjectsNode>) {
         inheritances(&node),
         failovers(&node),
         old_suspects(&node),
+        node.member.tend_history(),
         room::keep(&node),
         crate::disk_shares::keep(&node)
     );

@@ -24,9 +24,11 @@
 //! | `thinning` | Below format 5, a move holds calls only while the objects in use leave |
 //! | `doors` | Below format 5, no object leaves in a move while another's work may still call it |
 //! | `suspects` | An alarm that ends its process is given up, and its neighbours' alarms are not |
+//! | `bookmarks` | An object that has asked to go back does so before it runs again, on whichever node |
 //! | `follow` | Deploys, due alarms and failovers take effect with no call to prompt them |
 
 mod apart;
+mod bookmarks;
 mod disk_shares;
 mod doors;
 mod follow;
@@ -52,6 +54,7 @@ mod timers;
 mod visit;
 mod waiting;
 
+pub use bookmarks::Promised;
 pub use grant::Busy;
 pub use guests::{Company, Delivery, Guest, Tally, Wire};
 pub use objects::{Objects, Options, StartError};

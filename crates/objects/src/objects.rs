@@ -95,6 +95,8 @@ pub(crate) struct ObjectsNode {
     pub apart: Apart,
     pub openings: Openings,
     pub disk_shares: DiskShares,
+    /// Turns to read history.
+    pub searches: Shares,
     grant_shares: Shares,
     runtimes: Runtimes,
     pub service_code: ServiceCode,
@@ -118,6 +120,7 @@ impl Objects {
             apart: Apart::default(),
             openings: Openings::default(),
             disk_shares: DiskShares::default(),
+            searches: Shares::new(crate::bookmarks::SEARCHES_AT_ONCE),
             grant_shares: Shares::new(options.max_objects as u64),
             runtimes,
             service_code: options.service_code,

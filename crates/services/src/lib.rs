@@ -21,6 +21,7 @@ mod images;
 mod kv;
 mod loader;
 mod parts;
+mod past;
 mod queue;
 mod r2;
 mod rate_limit;
@@ -119,6 +120,11 @@ pub fn wiring(r#type: &str) -> Option<Wiring> {
 /// For the objects that a service runs in workerd.
 pub fn code(kind: Kind) -> Option<fn(&Namespace) -> Version> {
     if let Layout::Database { code } = Layout::of(kind)? { Some(code) } else { None }
+}
+
+/// Tables have none, since the files of their old values are deleted.
+pub fn has_history(kind: Kind) -> bool {
+    kind == Kind::Durable || code(kind).is_some()
 }
 
 fn kinds() -> impl Iterator<Item = Kind> {

@@ -18,6 +18,7 @@ use crate::{
     cache::{Cache, WorkersCache},
     hyperdrive::Hyperdrive,
     kv::Kv,
+    past::Past,
     queue::Queues,
     service::{Bound, Node, Options, Resource, Service, Site},
     table::{self, Job, Refusal, Tables},
@@ -77,7 +78,8 @@ impl Services {
 
     /// What other nodes call, all under `/services`.
     pub fn router(&self) -> Router {
-        self.all.iter().map(|service| service.calls()).fold(self.node.tables.router(), Router::merge)
+        let common = self.node.tables.router().merge(Past::of(&self.node).router());
+        self.all.iter().map(|service| service.calls()).fold(common, Router::merge)
     }
 
     /// For the API.

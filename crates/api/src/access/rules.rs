@@ -102,6 +102,7 @@ const READ: &str = "
     GET ~/r2/buckets/{resource}/domains/**
     GET ~/event_notifications/r2/{resource}/configuration/**
     POST ~/d1/database/{resource}/export
+    GET ~/d1/database/{resource}/time_travel/bookmark
     GET ~/queues/{resource}/metrics
     GET ~/workflows/{resource}/versions
     GET ~/workflows/{resource}/instances/**
@@ -123,6 +124,7 @@ const READ: &str = "
     GET /operator/deployments
     GET /operator/deployments/{tenant}/{function}
     GET /operator/known-tenants
+    GET /operator/past/{tenant}
     GET /operator/objects/{namespace}/{id}
     GET /operator/audit
     GET /operator/usage
@@ -138,6 +140,8 @@ const READ: &str = "
     POST /operator/data/resolve
     POST /operator/data/fingerprint
     POST /operator/data/lineage
+    POST /operator/data/past/survey
+    POST /operator/data/past/check
 ";
 
 const DATA: &str = "

@@ -16,6 +16,7 @@ pub mod locate;
 mod losses;
 mod meter;
 mod owner;
+mod past;
 mod place;
 pub mod revert;
 mod sqlite;

@@ -76,6 +76,7 @@ struct UploadQuery {
 pub struct Imports {
     pub member: Member,
     pub peers: Peers,
+    pub objects: leasehold_objects::Objects,
     pub control: Bucket,
     /// An existing folder.
     pub scratch: PathBuf,
@@ -91,7 +92,8 @@ impl Imports {
             .route("/ticket", post(ticket))
             .route("/import", post(import))
             .route("/losses", post(losses::step_everywhere).layer(DefaultBodyLimit::max(MOST_STEP_BYTES)))
-            .route("/lost", post(losses::lost));
+            .route("/lost", post(losses::lost))
+            .merge(Self::past_routes());
         Router::new().nest("/client/v4/operator/data", require_operator(routes)).with_state(self.clone())
     }
 
@@ -100,7 +102,8 @@ impl Imports {
             .route("/ticket", post(ticket_here))
             .route("/import", post(import_here))
             .route("/losses", post(losses::step_here).layer(DefaultBodyLimit::max(MOST_STEP_BYTES)))
-            .route("/lost", post(losses::lost_here));
+            .route("/lost", post(losses::lost_here))
+            .merge(Self::past_peer_routes());
         Router::new().nest("/data", routes).with_state(self.clone())
     }
 

@@ -27,6 +27,7 @@ use super::{
     keys::{Key, Keys},
     meter::shown,
     owner::Upload,
+    past,
     place::Place,
     values::for_each_key,
 };
@@ -38,10 +39,14 @@ const REMOVALS_AT_ONCE: usize = 250;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The folder or s3:// URL that `leasehold backup` wrote to
-    from: Place,
+    #[arg(required_unless_present = "at", requires = "number")]
+    from: Option<Place>,
     /// Which backup, as `leasehold backups` lists them
     #[arg(long)]
-    number: u64,
+    number: Option<u64>,
+    /// In place of a backup: a time in the history of a class or D1 database, such as 2026-07-13T08:46:42Z
+    #[arg(long, value_name = "TIME", value_parser = past::parse_time, conflicts_with_all = ["from", "number", "key"])]
+    at: Option<jiff::Timestamp>,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -70,9 +75,13 @@ struct Revert {
 }
 
 pub async fn run(
-    Arguments { from, number, target, selection, which, unnamed, key, bucket }: Arguments,
+    Arguments { from, number, at, target, selection, which, unnamed, key, bucket }: Arguments,
 ) -> Result<()> {
-    let ((repository, backup), client) = (from.backup(Some(number)).await?, target.read()?.client()?);
+    let Some(from) = from else {
+        return past::run(target.read()?.client()?, selection, which, at.context("give a backup or --at")?)
+            .await;
+    };
+    let ((repository, backup), client) = (from.backup(number).await?, target.read()?.client()?);
     ensure_own_backups(&client, &repository, &from.0).await?;
     let backup = Source::backup(&repository, backup);
     let old = selection.resolve(&backup.catalog()).context("in the backup")?;

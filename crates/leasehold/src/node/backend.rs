@@ -7,7 +7,7 @@ use leasehold_assets::Assets;
 use leasehold_calls::{Calls, callee_of};
 use leasehold_ingress::Ingress;
 use leasehold_model::version::Binding;
-use leasehold_runtime::{Backend, Request, Requester, Response, Way};
+use leasehold_runtime::{Backend, Request, Requester, Response, Way, config::BOOKMARKS_HOST};
 use leasehold_services::{Services, is_kv_write};
 use tokio::net::UnixStream;
 
@@ -48,6 +48,9 @@ impl Backend for Bindings {
     }
 
     async fn way(&self, sender: &Requester, request: Request) -> Way {
+        if request.uri().host() == Some(&BOOKMARKS_HOST) {
+            return Way::Answered(Box::pin(self.services.bookmarks(sender, request)).await);
+        }
         self.ingress.way(sender, request).await
     }
 }

@@ -159,6 +159,7 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let imports = crate::data::Imports {
         member: member.clone(),
         peers: peers.clone(),
+        objects: objects.clone(),
         control: buckets.control().clone(),
         scratch: settings.data.join("services"),
         tickets: crate::data::Tickets::new(&env),
@@ -272,6 +273,9 @@ async fn new_member(settings: &Arguments, process: &Process) -> anyhow::Result<M
     config.storage.puts_per_second = settings.puts_per_second;
     config.follows = settings.followers;
     config.journal = journal::open(&settings.data, &process.buckets, settings.followers)?;
+    let retention = Duration::from_secs(u64::from(settings.history_days) * 86_400);
+    config.storage.history =
+        Some(leasehold_storage::HistoryOptions { retention, kinds: leasehold_services::has_history });
     Ok(Member::new(process.env.clone(), process.buckets.clone(), Arc::new(process.peers.clone()), config))
 }
 

@@ -79,6 +79,10 @@ pub struct Arguments {
     #[arg(long, env = "LEASEHOLD_LOG_DAYS", value_name = "DAYS", default_value_t = 7,
         value_parser = clap::value_parser!(u8).range(..=i64::from(leasehold_logbook::MOST_DAYS)))]
     pub log_days: u8,
+    /// How many days back objects and D1 databases can be restored to, up to 30. Give every node the same; 0 erases the history
+    #[arg(long, env = "LEASEHOLD_HISTORY_DAYS", value_name = "DAYS", default_value_t = 30,
+        value_parser = clap::value_parser!(u8).range(..=30))]
+    pub history_days: u8,
     #[command(flatten)]
     pub services: super::services::Settings,
     #[command(flatten)]

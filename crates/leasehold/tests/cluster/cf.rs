@@ -82,7 +82,9 @@ async fn a_project_is_deployed_migrated_and_rolled_back() {
 
     let database = &project.cf("d1 list").await[0];
     assert_eq!(database["name"], "orders");
-    project.cf(&format!("d1 migrations apply {}", database["uuid"].as_str().unwrap())).await;
+    let id = database["uuid"].as_str().unwrap();
+    let before = project.cf(&format!("d1 time-travel get-bookmark {id}")).await["bookmark"].take();
+    project.cf(&format!("d1 migrations apply {id}")).await;
 
     // With a config for Wrangler beside it, as after `cf migrate`, its own must be named.
     project.folder.write("wrangler.jsonc", "{}");
@@ -102,4 +104,7 @@ async fn a_project_is_deployed_migrated_and_rolled_back() {
     let versions = json!([{ "version_id": first["id"], "percentage": 100 }]);
     project.cf(&format!("workers deployments create --worker box-office --strategy percentage --bypass-deployment-checks --versions {versions}")).await;
     assert_eq!(project.served().await, json!({ "sold": 3, "isMigrated": true }));
+
+    project.cf(&format!("d1 time-travel restore {id} --force --bookmark {}", before.as_str().unwrap())).await;
+    assert_eq!(project.served().await, json!({ "sold": 4, "isMigrated": false }));
 }

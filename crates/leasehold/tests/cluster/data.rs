@@ -15,6 +15,7 @@ mod links;
 mod lost_bucket;
 mod names;
 mod older_logs;
+mod past;
 mod procedures;
 mod queues;
 mod races;

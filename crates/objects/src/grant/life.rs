@@ -67,7 +67,14 @@ async fn pass_through_processes(
     loop {
         // Opening and leaving are boxed, so that the many grants that only wait stay small.
         let (stay, place) = Box::pin(Stay::begin(node, grant, kept)).await?;
-        let files = kept.insert(stay.run(place).await?.ok_or(None)?);
+        let object = stay.object.clone();
+        let left = stay.run(place).await;
+        if object.promise().is_some() {
+            OptionFuture::from(left.ok().flatten().map(|kept| Box::pin(kept.discard()))).await;
+            return Err(Box::pin(node.keep_promise(object)).await.err());
+        }
+        drop(object);
+        let files = kept.insert(left?.ok_or(None)?);
         Box::pin(files.until_called(node, grant)).await.ok_or(None)?;
     }
 }
@@ -317,6 +324,9 @@ impl<'a> Stay<'a> {
         let (host, key) = (self.host(), *self.key());
         if self.needs_restore {
             self.object.restore_on_demand(&host.folder.of(key.namespace)).await?;
+        }
+        if self.object.promise().is_some() {
+            return Err(Refusal::Unavailable("it is being restored to a bookmark".into()));
         }
         let guest_list = Box::pin(self.read_guests()).await;
         if guest_list.as_ref().is_some_and(|guests| self.is_misplaced_with(guests)) {

@@ -127,6 +127,8 @@ impl D1 {
                 }
                 Ok(with_bookmark(&job, report))
             }
+            (&Method::GET, "time_travel/bookmark") => self.bookmark(database, &request.uri).await,
+            (&Method::POST, "time_travel/restore") => self.restore(database, &request.uri).await,
             _ => Err(Error::no_route()),
         }
     }

@@ -5,6 +5,7 @@ mod api;
 mod jobs;
 mod owner;
 mod service;
+mod time_travel;
 mod transfers;
 mod waiting;
 
@@ -32,6 +33,7 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use crate::{
+    past::Past,
     table::{Table, Tables},
     wire::{self, Error, Incoming, Result},
 };
@@ -62,6 +64,7 @@ const MOVE_TIME: Duration = Duration::from_secs(2);
 pub(crate) struct D1 {
     node: NativeNode,
     objects: Objects,
+    past: Past,
     tables: Tables,
     answers: Shares,
     unread: Shares,

@@ -72,6 +72,7 @@ impl Service for D1 {
         Self {
             node: node.native.clone(),
             objects: node.objects.clone(),
+            past: crate::past::Past::of(node),
             tables: node.tables.clone(),
             answers: Shares::new(ANSWERS_BYTES),
             unread: Shares::new(UNREAD_BYTES),

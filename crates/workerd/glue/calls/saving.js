@@ -199,8 +199,4 @@ export function waitForSaving(anyContext) {
   prototype.sync = function sync() {
     return apply(native, this, []).then(async () => void (await send(SAVED)));
   };
-  // workerd's own is a stand-in for local development, and nothing can be restored to it.
-  prototype.getCurrentBookmark = async function getCurrentBookmark() {
-    throw new Error("Leasehold has no point-in-time recovery, so it gives no bookmarks.");
-  };
 }

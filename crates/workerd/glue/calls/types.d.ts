@@ -15,8 +15,8 @@ interface NodeBindings {
 
 /** Each of `namespaces` is also the name of a binding to that namespace. */
 type SetupBindings = NodeBindings & {
-  /** One proves that orders are the node's. The other tells them from clients' requests to an object. */
-  secrets: { orders: string; objects: string };
+  /** One proves that orders are the node's. The next tells them from clients' requests to an object. The last is a host of the node's. */
+  secrets: { orders: string; objects: string; bookmarks: string };
   isDrill: boolean;
   namespaces: string[];
   /** Those whose classes are other functions'. */

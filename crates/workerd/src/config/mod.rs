@@ -15,7 +15,7 @@ use std::path::Path;
 
 pub use afterwork::{AFTERWORK_HOST, AFTERWORK_SOCKET};
 use bytes::Bytes;
-pub use calls::STUB_PROXY;
+pub use calls::{BOOKMARKS_HOST, STUB_PROXY};
 use leasehold_model::{
     catalog::Tenant,
     version::{Binding, Code, Module, ModuleKind, Version},

@@ -37,6 +37,20 @@ export class Desk extends DurableObject {
     this.#raise("paid");
   }
 
+  /** It goes back to a write that it made after it was confirmed, and says how to undo that. */
+  async regret() {
+    await this.call();
+    const bookmark = await this.ctx.storage.getCurrentBookmark();
+    this.add();
+    const undo = await this.ctx.storage.onNextSessionRestoreBookmark(bookmark);
+    this.add();
+    return undo;
+  }
+
+  restore(bookmark) {
+    return this.ctx.storage.onNextSessionRestoreBookmark(bookmark);
+  }
+
   payment() {
     this.ctx.waitUntil(this.call());
   }
@@ -98,10 +112,10 @@ export class Desk extends DurableObject {
 
 export default {
   async fetch(request, env) {
-    const [, name, method] = new URL(request.url).pathname.split("/");
+    const [, name, method, ...parameters] = new URL(request.url).pathname.split("/");
     const desk = env.DESKS.getByName(name);
     if (method === "socket") return desk.fetch(request);
-    const answer = method === "fetch" ? (await desk.fetch(request)).body : await desk[method]();
+    const answer = method === "fetch" ? (await desk.fetch(request)).body : await desk[method](...parameters);
     return Response.json(answer instanceof ReadableStream ? (await new Response(answer).bytes()).length : (answer ?? null));
   },
 };

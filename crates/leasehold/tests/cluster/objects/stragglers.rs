@@ -186,6 +186,23 @@ async fn while_it_loops(node: &Member, request: impl Future<Output = Reply>, mea
 }
 
 #[tokio::test]
+async fn a_straggler_takes_a_bookmark_and_goes_back_to_it() {
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let app = office.through(office.other_than(&[leaver]));
+    let see_through = async {
+        let life = until_begun(&app, "desk").await;
+        office.empty(leaver).await;
+        assert_eq!(call(&app, "/desk/confirm").await["life"], life);
+    };
+    let (undo, ()) = tokio::join!(call(&app, "/desk/regret"), see_through);
+    let state = call(&app, "/desk/state").await;
+    assert_eq!([&state["count"], &state["paid"]], [1, 1]);
+    call(&app, format!("/desk/restore/{}", undo.as_str().unwrap())).await;
+    assert_eq!(call(&app, "/desk/state").await["count"], 3);
+}
+
+#[tokio::test]
 async fn work_outlasts_a_second_move() {
     let office = Office::with(3).await;
     let first = office.owner_after(&[]).await;

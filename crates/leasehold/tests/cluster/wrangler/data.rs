@@ -10,6 +10,7 @@ on_both_releases!(
     kv_keys_and_bulk,
     r2_objects_and_bulk,
     d1_migrations_import_and_export,
+    d1_time_travel,
     queues_pause_and_purge
 );
 
@@ -191,4 +192,43 @@ async fn half_of_an_emoji_is_no_reason_to_refuse_a_file(project: Project) {
     project.answer("[await env.KV.get('k'), env.SHOW.title.charCodeAt(0).toString(16)]");
     project.run("deploy").await;
     assert_eq!(project.served("shop").await, "Party \u{fffd},d83c");
+}
+
+async fn d1_time_travel(project: Project) {
+    project.run("d1 create shop").await;
+    project.run("d1 create other").await;
+    let id = project.json("d1 info shop --json").await["uuid"].take();
+    project.configure(
+        "shop",
+        json!({"d1_databases": [{"binding": "DB", "database_name": "shop", "database_id": id}]}),
+    );
+    project.answer(r#"JSON.stringify(await env.DB.prepare(await request.text()).raw())"#);
+    project.run("deploy").await;
+    let sql = async |sql: &'static str| project.app("shop").post("/", sql).await.ok().json();
+    sql("CREATE TABLE seats AS SELECT 'A1' AS seat").await;
+    let first = project.json("d1 time-travel info shop --json").await["bookmark"].take();
+    let first = first.as_str().unwrap();
+    sql("INSERT INTO seats VALUES ('A2')").await;
+    let then = jiff::Timestamp::now() + jiff::SignedDuration::from_millis(1);
+    tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    sql("UPDATE seats SET seat = 'bad'").await;
+
+    let restored = project.json(&format!("d1 time-travel restore shop --timestamp {then} --json")).await;
+    assert_eq!(sql("SELECT * FROM seats").await, json!([["A1"], ["A2"]]));
+    project.run(&format!("d1 time-travel restore shop --bookmark {first} --json")).await;
+    assert_eq!(sql("SELECT * FROM seats").await, json!([["A1"]]));
+    let undo = restored["previous_bookmark"].as_str().unwrap();
+    project.run(&format!("d1 time-travel restore shop --bookmark {undo} --json")).await;
+
+    let (has_restored, stdout, stderr) =
+        project.attempt(&format!("d1 time-travel restore other --bookmark {first} --json"), "").await;
+    assert!(
+        !has_restored && format!("{stdout}{stderr}").contains("another object or database"),
+        "{stdout}{stderr}"
+    );
+    let early = then - jiff::SignedDuration::from_hours(24);
+    project
+        .refused(&format!("d1 time-travel info shop --timestamp {early}"), "before the history begins")
+        .await;
+    assert_eq!(sql("SELECT * FROM seats").await, json!([["bad"], ["bad"]]));
 }

@@ -52,6 +52,7 @@ async fn limited_tokens(mut project: Project) {
     project.run("rollback --yes").await;
     assert_eq!(project.served("shop").await, "second undefined");
     project.refused("kv key get seat --binding KV --remote", "403").await;
+    project.refused("d1 time-travel info DB", "only for the Worker").await;
     config["services"] = json!([{ "binding": "BANK", "service": "bank" }]);
     project.configure("shop", config.clone());
     project.refused("deploy", "can't add or widen the binding \"BANK\"").await;
@@ -60,6 +61,9 @@ async fn limited_tokens(mut project: Project) {
     assert_eq!(project.run("kv key get seat --binding KV --remote").await.trim(), "12A");
     project.run("d1 execute DB --remote --command SELECT\t*\tFROM\tseats").await;
     project.run("deployments list").await;
+    let bookmark = project.json("d1 time-travel info DB --json").await["bookmark"].take();
+    let restore = format!("d1 time-travel restore DB --bookmark {}", bookmark.as_str().unwrap());
+    project.refused(&restore, "is read-only").await;
     project.refused("secret delete KEY", "is read-only").await;
 
     let record =

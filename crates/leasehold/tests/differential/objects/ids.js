@@ -11,8 +11,13 @@ const message = async (action) => (await outcome(action)).threw?.message;
 export default {
   nameInTheObject: remote((self) => [self.ctx.id.name, self.nameInConstructor]),
   bookmark: differs(
-    "Leasehold has no point-in-time recovery, so it gives no bookmarks.",
-    remote((self) => self.ctx.storage.getCurrentBookmark().catch((error) => error.message)),
+    [8, 8, 8, 32],
+    remote((self) =>
+      self.ctx.storage.getBookmarkForTime(new Date()).then(
+        (bookmark) => bookmark.split("-").map((group) => group.length),
+        (error) => error.message,
+      ),
+    ),
   ),
   unusualNames: ({ env }) =>
     Promise.all(["", " a  b ", "a\nb", "\u{1f39f}", "x".repeat(1024)].map((name) => env.PROBES.getByName(name).whoami())),
