@@ -116,7 +116,7 @@ impl Stay<'_> {
     pub fn begin_serving(&self, at: &Arc<Placement>) {
         let mut state = self.grant.state.lock();
         let is_back = state.placement.replace(at.clone()).is_some();
-        (state.phase, state.making_way) = (Phase::Serving(at.clone()), None);
+        (state.phase, state.is_making_way) = (Phase::Serving(at.clone()), false);
         let is_unwanted = || self.is_outdated(&self.node.member.catalog()) || self.host().runner.is_retired();
         if state.stake.is_some() || !is_back && is_unwanted() {
             self.grant.begin_leaving(&mut state);

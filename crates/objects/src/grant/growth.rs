@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::{Grant, Size, State, life::Stay};
 use crate::{
     guests::{Crowd, GuestList},
-    handover::{CALL_GRACE, WORK_LIMIT, Work},
+    handover::Work,
     host::Host,
 };
 
@@ -52,7 +52,7 @@ impl Grant {
         let mut state = self.state.lock();
         if state.may_make_way(host) {
             self.begin_leaving(&mut state);
-            (state.may_stay, state.making_way) = (true, Some(CALL_GRACE));
+            (state.may_stay, state.is_making_way) = (true, true);
         }
     }
 }
@@ -60,12 +60,10 @@ impl Grant {
 impl Stay<'_> {
     /// Resolves when it is time to try the move, after so many tries that were called off.
     pub async fn outgrown(&self, tries: u32) {
-        let mut turn = Duration::ZERO;
         loop {
             self.note_size();
             if let Some(latest) = self.grant.state.lock().long_turn.take() {
                 self.node.apart.add_long_turn(*self.key(), latest);
-                turn = latest;
             }
             if self.guests.count() >= Crowd::LARGE {
                 self.node.apart.add_heavy(*self.key());
@@ -75,10 +73,14 @@ impl Stay<'_> {
             }
             self.grant.grew.notified().await;
         }
-        if self.node.apart.is_heavy(self.key()) {
-            let grace = (CALL_GRACE + turn * self.grant.calls()).min(WORK_LIMIT / 2);
-            self.grant.state.lock().making_way = Some(grace);
-        }
+        let takes_guests = self.node.apart.is_heavy(self.key());
+        self.grant.state.lock().is_making_way = takes_guests;
+    }
+
+    /// Whether it is making way, and a long turn has kept its calls waiting since this was last asked.
+    pub fn is_held_up(&self) -> bool {
+        let mut state = self.grant.state.lock();
+        state.is_making_way && (state.long_turn.take().is_some() || self.host().runner.is_in_long_turn())
     }
 
     pub fn is_heavy(&self) -> bool {

@@ -57,7 +57,6 @@ impl Stay<'_> {
         self.grant.enter_phase(Phase::Leaving);
         let (host, progress) = (self.host(), Progress::default());
         let mut hand_over = HandOver::new(Instant::now(), self.grant.calls(), manner);
-        self.grant.state.lock().making_way.inspect(|grace| hand_over.allow(*grace));
         let (mut task, mut needed) = (pin!(Fuse::terminated()), pin!(self.needed(manner).fuse()));
         let (mut _watching, _leaving) =
             (hand_over.is_on_trial().then(|| host.orders.watch()), host.crowd.count_leaving());
@@ -65,6 +64,9 @@ impl Stay<'_> {
         let (mut stopped_alarms, mut has_reported) = (None, false);
         loop {
             let now = Instant::now();
+            if self.is_held_up() {
+                hand_over.renew_grace(now);
+            }
             let is_needed = needed.is_terminated() || {
                 let state = self.grant.state.lock();
                 state.has_begun_hook || hand_over.is_on_trial() && state.stake.is_some()
@@ -218,7 +220,7 @@ impl Stay<'_> {
         let (turnover, has_open_calls, hold, takes_guests) = {
             let state = self.grant.state.lock();
             let hold = state.stake.as_ref().map(|stake| (stake.since, stake.hold.is_closed()));
-            (state.turnover, state.open_calls.any(), hold, state.making_way.is_some())
+            (state.turnover, state.open_calls.any(), hold, state.is_making_way)
         };
         // It is read first, since the ring has had its last drain by then.
         let has_ended = host.has_ended();

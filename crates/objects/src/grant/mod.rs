@@ -99,8 +99,8 @@ struct State {
     stake: Option<Stake>,
     /// Whether the hand-over that has been asked for may be called off.
     may_stay: bool,
-    /// How long such a one may wait for calls, if it takes hibernatable sockets along.
-    making_way: Option<Duration>,
+    /// Whether such a one takes hibernatable sockets along, and waits for long turns.
+    is_making_way: bool,
     /// The latest, until it has been counted.
     long_turn: Option<Duration>,
     /// Whether a move has paused its alarms, ahead of its hold.
@@ -214,7 +214,7 @@ impl Grant {
             has_begun_hook: false,
             stake: None,
             may_stay: false,
-            making_way: None,
+            is_making_way: false,
             long_turn: None,
             are_alarms_paused: false,
             calls: 0,
@@ -417,7 +417,7 @@ impl Grant {
         if !matches!(phase, Phase::Leaving) {
             (state.placement, state.ajar, state.stake) = (None, None, None);
             (state.sent_off, state.serves_on, state.straggling) = (None, false, None);
-            (state.are_alarms_paused, state.has_begun_hook, state.making_way) = (false, false, None);
+            (state.are_alarms_paused, state.has_begun_hook, state.is_making_way) = (false, false, false);
         }
         state.phase = phase;
         drop(state);

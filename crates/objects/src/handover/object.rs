@@ -206,9 +206,9 @@ impl HandOver {
         }
     }
 
-    /// Gives an optional one this long for the calls that are in flight. Call it before any step.
-    pub fn allow(&mut self, grace: Duration) {
-        self.optional_until = self.began + grace;
+    /// Gives the calls of an optional one their time again, since their process has been too busy to finish them.
+    pub fn renew_grace(&mut self, now: Instant) {
+        self.optional_until = (now + CALL_GRACE).min(self.began + WORK_LIMIT / 2);
     }
 
     pub fn is_optional(&self) -> bool {

@@ -43,7 +43,7 @@ impl Runner {
         self.seats() > 0 && self.heap_share() >= FILLED
     }
 
-    pub(super) fn is_in_long_turn(&self) -> bool {
+    pub fn is_in_long_turn(&self) -> bool {
         self.strain().is_in_long_turn
     }
 }
