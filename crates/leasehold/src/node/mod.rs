@@ -1,6 +1,7 @@
 //! `leasehold node`: puts a node's parts together, and takes them down in order.
 
 mod backend;
+mod capacity;
 mod code;
 mod collector;
 mod defects;

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct Processors {
     count: u32,
     idle_ticks: u64,
+    stolen_ticks: u64,
     all_ticks: u64,
 }
 
@@ -22,6 +23,7 @@ impl Processors {
             now.count += 1;
             // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
             now.idle_ticks += ticks.iter().skip(3).take(2).sum::<u64>();
+            now.stolen_ticks += ticks.get(7).unwrap_or(&0);
             now.all_ticks += ticks.iter().take(8).sum::<u64>();
         }
         now
@@ -35,16 +37,23 @@ impl Processors {
         Some(xxh3_64(&Vec::from_iter(boot.into_iter().chain(ours))))
     }
 
-    /// How many of them anyone has kept busy since `before`, the kernel and the machine's host included.
-    pub fn busy_since(&self, before: &Self) -> f64 {
-        f64::from(self.count) * self.busy_share_since(before)
-    }
-
-    pub fn busy_share_since(&self, before: &Self) -> f64 {
+    pub fn since(&self, before: &Self) -> Shares {
         let all = self.all_ticks.saturating_sub(before.all_ticks);
-        let busy = all.saturating_sub(self.idle_ticks.saturating_sub(before.idle_ticks));
-        busy as f64 / all.max(1) as f64
+        let stolen = self.stolen_ticks.saturating_sub(before.stolen_ticks);
+        let working = all.saturating_sub(self.idle_ticks.saturating_sub(before.idle_ticks) + stolen);
+        let share = |ticks: u64| ticks as f32 / all.max(1) as f32;
+        Shares { processors: self.count as f32, working: share(working), stolen: share(stolen) }
     }
+}
+
+/// Of the processors' time.
+#[derive(Clone, Copy, Default)]
+pub struct Shares {
+    pub processors: f32,
+    /// For anyone on this machine, its kernel included.
+    pub working: f32,
+    /// They had work, and the machine's host ran something else.
+    pub stolen: f32,
 }
 
 fn ticks_if_ours(line: &str, ours: &CpuSet) -> Option<Vec<u64>> {

@@ -11,18 +11,12 @@ use leasehold_model::catalog::Catalog;
 use leasehold_runtime::{Meter, Runtimes};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::processors::Processors;
+use super::{capacity::Capacity, processors::Processors};
 
 const MEGABYTE: f32 = (1 << 20) as f32;
-/// The most of a node's cores that count as taken by others. A node that loses more shows it in its delay.
-const MOST_TAKEN: f32 = 0.35;
-/// How much one reading of those counts.
-const SMOOTHING: f32 = 0.3;
 
 pub struct Gauge {
-    cores: f32,
-    /// By the kernel's networking, other programs and the machine's host.
-    taken: f32,
+    capacity: Capacity,
     processors: Processors,
     processors_name: Option<u64>,
     meter: Meter,
@@ -33,8 +27,7 @@ pub struct Gauge {
 impl Gauge {
     pub fn new(runtimes: Runtimes) -> Self {
         Self {
-            cores: available_parallelism().map_or(1, NonZero::get) as f32,
-            taken: 0.0,
+            capacity: Capacity::of(available_parallelism().map_or(1, NonZero::get) as f32),
             processors: Processors::now(),
             processors_name: Processors::name(),
             meter: Meter::new(runtimes),
@@ -68,10 +61,9 @@ impl Gauge {
             }
         }
         let before = std::mem::replace(&mut self.processors, Processors::now());
-        let others = self.processors.busy_since(&before) as f32 - measured.used();
-        measured.machine_busy = self.processors.busy_share_since(&before) as f32;
-        self.taken += SMOOTHING * (others.clamp(0.0, MOST_TAKEN * self.cores) - self.taken);
-        Measured { cores: self.cores - self.taken, ..measured }
+        let shares = self.processors.since(&before);
+        let cores = self.capacity.after(period, shares, measured.used());
+        Measured { cores, machine_busy: shares.working + shares.stolen, ..measured }
     }
 }
 
