@@ -20,11 +20,8 @@ use leasehold_timing::steps::step;
 
 use super::{Heirs, Shared, View, Workload};
 
-/// The time that an heir gets to start processes, while the owner still serves.
+/// The least time that an heir gets to start processes, while the owner still serves.
 const WARM_UP: Duration = Duration::from_millis(200);
-/// It gets this much for each function of the groups that move, if that is more, up to a limit.
-const WARM_UP_EACH: Duration = Duration::from_millis(20);
-const LONGEST_WARM_UP: Duration = Duration::from_millis(1500);
 /// A node that stops forces its stragglers out within this.
 const LONGEST_STRAGGLING: Duration = Duration::from_secs(45);
 
@@ -133,14 +130,6 @@ impl Shared {
     }
 }
 
-fn warm_up(shared: &Shared, shards: &[ShardId]) -> Duration {
-    let groups: BTreeSet<_> = shards.iter().map(|shard| shard.group()).collect();
-    let catalog = shared.catalog.borrow().clone();
-    let tenants = catalog.tenants().filter(|tenant| groups.contains(&tenant.group));
-    let functions = tenants.flat_map(|tenant| catalog.functions_of(tenant.id)).count();
-    (WARM_UP_EACH * functions as u32).clamp(WARM_UP, LONGEST_WARM_UP)
-}
-
 fn heirs_of(map: &Map, node: Incarnation) -> Heirs {
     let mut heirs = Heirs::new();
     for (span, holding) in map.runs_of(node) {
@@ -238,8 +227,7 @@ impl Recall<'_> {
         if !is_urgent(&view, *node) {
             storage.prepare_release();
         }
-        let warming =
-            join(shared.env.sleep(warm_up(shared, &shards)), workload.until_warm(heirs_of(&view.map, *node)));
+        let warming = join(shared.env.sleep(WARM_UP), workload.until_warm(heirs_of(&view.map, *node)));
         tokio::select! {
             biased;
             () = self.until_unfit() => {}
@@ -292,7 +280,7 @@ impl Recall<'_> {
                 workload.on_urgent_recall(shards.clone()).await;
             } else {
                 let lightened = workload.on_recall(shards.clone(), heirs);
-                futures::join!(shared.env.sleep(warm_up(shared, &shards)), lightened);
+                futures::join!(shared.env.sleep(WARM_UP), lightened);
             }
         }
         tokio::select! {
