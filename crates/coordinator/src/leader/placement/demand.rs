@@ -12,7 +12,8 @@ const CHANCE: f32 = 50.0;
 /// A group is taken to have answered this many more a second. A cold or swamped process answers
 /// next to nothing, and each further request would seem to cost as much.
 const BENEFIT_OF_DOUBT: f32 = 200.0;
-/// A crowd that has made a queue this soon has shown little of itself, and is taken to rise by this many times as much again.
+/// A crowd that has made a queue this soon, and is this many times the usual, has shown little of itself. It is taken to rise by
+/// as many times as much again. A mere doubling is not, since a whole region's load may do that.
 const SUDDEN: (Duration, f32) = (Duration::from_millis(300), 4.0);
 
 #[derive(Default)]
@@ -69,7 +70,9 @@ impl Demand {
 
     /// The same for a crowd that has made a queue.
     pub fn rise_with_queue(&self, now: Tick, group: GroupId, rise: f32) -> f32 {
-        let is_sudden = self.totals.get(&group).is_some_and(|total| now < total.calm_at + SUDDEN.0);
+        let is_sudden = self.totals.get(&group).is_some_and(|total| {
+            now < total.calm_at + SUDDEN.0 && total.asked as f32 > SUDDEN.1 * total.usual as f32
+        });
         1.0 + (rise - 1.0) * if is_sudden { SUDDEN.1 } else { 1.0 }
     }
 
