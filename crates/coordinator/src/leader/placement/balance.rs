@@ -11,7 +11,11 @@ use std::{
 
 use leasehold_model::{GroupId, Incarnation, Tick};
 
-use super::{Fleet, Region, delays::delay_at, gather::Gathering};
+use super::{
+    Fleet, Region,
+    delays::{TOLERATED, delay_at},
+    gather::Gathering,
+};
 
 /// The seconds for which a node may have twice the bar's delay, in a region where nothing has moved.
 const PATIENCE: f32 = 1.0;
@@ -96,8 +100,10 @@ impl Balancer {
             // A measured delay counts only for the time between the reports that show it.
             let at = fleet.delays.reported_at(node).unwrap_or(fleet.now);
             let measured = fleet.delays.standing(node);
-            let measured =
-                measured.map(|(group, wait)| (group.map_or(Cause::Cores, Cause::Process), wait / region.bar));
+            let measured = measured.map(|(group, wait)| match group {
+                Some(group) => (Cause::Process(group), wait / region.bar),
+                None => (Cause::Cores, (wait - TOLERATED) / region.bar),
+            });
             let by_load = delay_at(fleet.tallies[&node].busy()) / region.bar_for_load();
             for (cause, times_bar) in measured.chain([(Cause::Load, by_load)]) {
                 let debt = before.remove(&(node, cause)).unwrap_or(Debt { seconds: 0.0, at });

@@ -9,6 +9,9 @@ use super::{FULL, HOT};
 
 /// In seconds, as all delays are here.
 pub(super) const TARGET: f32 = Delay::TARGET.as_secs_f32();
+/// A wait for cores moves shards only once it is this far over the bar. A move slows both of its nodes for seconds,
+/// and leaves the taker fuller.
+pub(super) const TOLERATED: f32 = TARGET;
 /// How long slowness takes to become usual.
 const HABIT: Duration = Duration::from_secs(10);
 /// A machine that was slow is likely to be so again for minutes.

@@ -8,7 +8,7 @@ use leasehold_model::{GroupId, Incarnation, ShardId};
 use super::{
     FULL, Fleet, GAIN, Reason,
     balance::Cause,
-    delays::{TARGET, busy_at, delay_at},
+    delays::{TARGET, TOLERATED, busy_at, delay_at},
     heirs::{PIECE, TAKE_UP_SECONDS, cut},
     least,
     split::HOT_SHARD,
@@ -36,10 +36,11 @@ impl Fleet<'_> {
         let (tally, region, slowness) =
             (&self.tallies[&donor], self.region_of(donor), self.delays.slowness(donor));
         let (level, cores, base) = (region.level, tally.cores, tally.base);
-        let goal = busy_at(self.bar(donor) / MARGIN - slowness);
+        let slowness_felt = (slowness - TOLERATED / MARGIN).max(0.0);
+        let goal = busy_at(self.bar(donor) / MARGIN - slowness_felt);
         let mut groups = self.groups_in_use(donor);
         let Some(&(largest, cpu)) = groups.first() else { return };
-        let is_slow = slowness > self.bar(donor) / 2.0;
+        let is_slow = slowness_felt > self.bar(donor) / 2.0;
         let is_too_large = self.is_hot(donor, largest) && (base + cpu) / cores > goal + GAIN;
         if !is_slow && is_too_large && self.spread(largest, &[donor], self.takers(largest), level) {
             return;
