@@ -25,13 +25,17 @@ const STAYS_OUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Withdrawal {
+    /// Since when it has lagged at every look.
+    lags_since: Option<Instant>,
     until: Option<Instant>,
 }
 
 impl Withdrawal {
-    /// Whether the node is out. `can_be_spared` is whether its witnesses are all in, and its region is prompt.
-    fn judge(&mut self, lagged_for: Option<Duration>, can_be_spared: bool, now: Instant) -> bool {
-        let renewed = (lagged_for >= Some(WORTH_TELLING)).then_some(now + STAYS_OUT);
+    /// Whether the node is out. `can_be_spared` is whether its witnesses are all in. One that has had to come back
+    /// goes out again only after a further lag.
+    fn judge(&mut self, lags: bool, can_be_spared: bool, now: Instant) -> bool {
+        self.lags_since = (lags && can_be_spared).then(|| self.lags_since.unwrap_or(now));
+        let renewed = self.lags_since.filter(|since| now - *since >= WORTH_TELLING).map(|_| now + STAYS_OUT);
         self.until = renewed.or(self.until).filter(|until| can_be_spared && now < *until);
         self.until.is_some()
     }
@@ -51,6 +55,7 @@ pub(super) async fn run(routing: Weak<Routing>) {
         let delay = routing.runtimes.core_delay();
         routing.delays.hear(routing.member.address(), delay, Instant::now());
         if !delay.is_high && !is_out {
+            withdrawal = Withdrawal::default();
             tokio::time::sleep(TICK).await;
             continue;
         }
@@ -60,10 +65,9 @@ pub(super) async fn run(routing: Weak<Routing>) {
         let are_in = answers
             .iter()
             .all(|it| it.verdict == Verdict::Ready && it.condition.is_some_and(|it| !it.is_out));
-        let (lag, now) = (routing.lag_of(&Site::Here), Instant::now());
-        let can_be_spared = answers.len() == WITNESSES && are_in && !routing.delays.is_region_slow(now);
-        let was_out =
-            std::mem::replace(&mut is_out, withdrawal.judge(lag.map(|it| it.lasted), can_be_spared, now));
+        let (lags, now) = (routing.lag_of(&Site::Here).is_some(), Instant::now());
+        let can_be_spared = answers.len() == WITNESSES && are_in;
+        let was_out = std::mem::replace(&mut is_out, withdrawal.judge(lags, can_be_spared, now));
         if is_out != was_out {
             routing.member.set_lagging(is_out);
             match is_out {
@@ -85,12 +89,18 @@ mod tests {
     #[test]
     fn a_node_goes_out_for_a_lag_that_lasts_and_returns_late_unless_it_is_needed() {
         let (mut node, start) = (Withdrawal::default(), Instant::now());
-        let steps = [(1, 1, true), (2, 2, true), (11, 0, true), (12, 0, true), (20, 5, true), (21, 6, false)];
-        let is_out = steps.map(|(second, lagged, can_be_spared)| {
-            let lagged = (lagged > 0).then_some(Duration::from_secs(lagged));
-            node.judge(lagged, can_be_spared, start + Duration::from_secs(second))
-        });
-        assert_eq!(is_out, [false, true, true, false, true, false]);
+        // A letter is a second: `l` if it lags, and `n` if it also is needed.
+        let mut second = 0..;
+        let mut course = |seconds: &str| {
+            let judge = |it: char| {
+                let now = start + Duration::from_secs(second.next().unwrap());
+                if node.judge(it != '.', it != 'n', now) { 'o' } else { '.' }
+            };
+            String::from_iter(seconds.chars().map(judge))
+        };
+        assert_eq!(course("ll.ll.l."), "........");
+        assert_eq!(course("lll..........."), "..oooooooooo..");
+        assert_eq!(course("lllnlnlll"), "..o.....o");
     }
 
     /// Each node hears how its witnesses were a round before, so neighbours can go out together.
@@ -103,12 +113,12 @@ mod tests {
             let (mut are_out, mut now) = (vec![false; nodes], Instant::now());
             for _spell in 0..10 {
                 let lags = Vec::from_iter((0..nodes).map(|_| dice.random_bool(0.45)));
-                for _round in 0..8 {
+                for _round in 0..24 {
                     now += MEMORY / 3;
                     let before = are_out.clone();
                     for (place, node) in ring.iter_mut().enumerate() {
                         let are_in = (1..=WITNESSES).all(|step| !before[(place + step) % nodes]);
-                        are_out[place] = node.judge(lags[place].then_some(WORTH_TELLING), are_in, now);
+                        are_out[place] = node.judge(lags[place], are_in, now);
                     }
                     let stay_out = (0..nodes).filter(|place| before[*place] && are_out[*place]).count();
                     assert!(4 * stay_out <= nodes, "seed {seed}: {stay_out} of {nodes}");
