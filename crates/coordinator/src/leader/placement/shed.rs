@@ -16,6 +16,9 @@ use super::{
 
 /// By how many times a donor ends up under the bar, and a taker's delay is under the donor's.
 const MARGIN: f32 = 1.5;
+/// A step ends once it has this part of what the donor's groups use. Each object that leaves costs the donor milliseconds,
+/// and one that has no cores to spare would stall all its callers for seconds. The next step may also prove needless.
+const STEP: f32 = 0.25;
 /// Shards that use fewer cores have no callers to suffer from a delay.
 const IN_USE: f32 = 0.002;
 
@@ -31,16 +34,16 @@ impl Fleet<'_> {
         self.region_of(node).bar.max(self.region_of(node).bar_for_load())
     }
 
-    /// Sheds until the node would be well under the bar, by as few moves as will do. A slow machine keeps nothing that is in use.
+    /// Takes a step toward being well under the bar, by as few moves as will do. On a slow machine the busiest group goes first.
     fn lighten(&mut self, donor: Incarnation) {
         let (tally, region, slowness) =
             (&self.tallies[&donor], self.region_of(donor), self.delays.slowness(donor));
-        let (level, cores, base) = (region.level, tally.cores, tally.base);
-        let slowness_felt = (slowness - TOLERATED / MARGIN).max(0.0);
-        let goal = busy_at(self.bar(donor) / MARGIN - slowness_felt);
+        let (level, cores, base, kept) = (region.level, tally.cores, tally.base, (1.0 - STEP) * tally.cpu);
+        let intolerable = (slowness - TOLERATED / MARGIN).max(0.0);
+        let goal = busy_at(self.bar(donor) / MARGIN - intolerable);
         let mut groups = self.groups_in_use(donor);
         let Some(&(largest, cpu)) = groups.first() else { return };
-        let is_slow = slowness_felt > self.bar(donor) / 2.0;
+        let is_slow = intolerable > self.bar(donor) / 2.0;
         let is_too_large = self.is_hot(donor, largest) && (base + cpu) / cores > goal + GAIN;
         if !is_slow && is_too_large && self.spread(largest, &[donor], self.takers(largest), level) {
             return;
@@ -54,6 +57,7 @@ impl Fleet<'_> {
             (cpu - excess(fleet)).abs() + fleet.weights.needs.announced(*group).map_or(0.0, |_| cores)
         };
         while excess(self) > 0.0
+            && self.tallies[&donor].cpu > kept
             && let Some(&(group, cpu)) = least(&groups, |it| misfit(self, it))
         {
             groups.retain(|(other, _)| *other != group);

@@ -137,7 +137,7 @@ impl Traffic {
         let demand = |node: Incarnation| {
             let (mut load, mut measured) = measures.remove(&node).unwrap_or_default();
             let stolen = self.stolen.get(&node).copied().unwrap_or(0.0);
-            (measured.cores, measured.memory_budget_mb) = (self.cores * (1.0 - stolen.min(0.35)), 8192.0);
+            (measured.cores, measured.memory_budget_mb) = (self.cores * (1.0 - stolen.min(0.75)), 8192.0);
             measured.starting_cpu = self.starting.get(&node).copied().unwrap_or(0.0);
             measured.processors = self.shares_processors.then_some(1);
             measured.machine_busy = self.machine_busy;
