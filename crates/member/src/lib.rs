@@ -59,7 +59,7 @@ pub use self::{
     missed::OutOfDate,
     requests::{CommitError, Unavailable},
     route::{Miss, NotHere, Owner, Patience, RouteError, Venue},
-    workload::{Heirs, LastWords, Workload},
+    workload::{Heirs, LastWords, MOST_OF_A_GROUP, Workload},
 };
 use leasehold_model::record::Record;
 

@@ -2,7 +2,7 @@
 //! is recalled, and forgets a released shard only once the map shows that the leader has heard.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -18,7 +18,7 @@ use leasehold_model::{Address, Epoch, Format, GroupId, Incarnation, ShardId, Tic
 use leasehold_storage::{Assignment, Deposed, Estate, Heir, Owners, Storage};
 use leasehold_timing::steps::step;
 
-use super::{Heirs, Shared, View, Workload};
+use super::{Heirs, MOST_OF_A_GROUP, Shared, View, Workload};
 
 /// The least time that an heir gets to start processes, while the owner still serves.
 const WARM_UP: Duration = Duration::from_millis(200);
@@ -50,7 +50,8 @@ pub(super) struct Holder {
     adopted: RangeMap<Option<Epoch>>,
     /// The groups in which the last map named it.
     groups: BTreeSet<GroupId>,
-    from_moves: BTreeSet<GroupId>,
+    /// How many shards of each.
+    from_moves: BTreeMap<GroupId, u32>,
     pub from_suspects: Vec<GroupId>,
 }
 
@@ -61,7 +62,8 @@ impl Holder {
     }
 
     pub fn inheriting(&self) -> BTreeSet<GroupId> {
-        self.from_moves.iter().chain(&self.from_suspects).copied().collect()
+        let moving = self.from_moves.iter().filter(|(_, shards)| **shards >= MOST_OF_A_GROUP);
+        moving.map(|(group, _)| group).chain(&self.from_suspects).copied().collect()
     }
 
     /// By the last map that showed the incarnation as live.
@@ -77,7 +79,7 @@ impl Holder {
             before.union(&self.groups).flat_map(|group| map.holdings.runs(Span::of_group(*group)))
         {
             if holding.heir == Some(self.incarnation) {
-                self.from_moves.insert(span.group());
+                *self.from_moves.entry(span.group()).or_default() += span.count();
             }
             let wanted = (holding.owner == Some(self.incarnation)).then_some(holding.epoch);
             let differing: Vec<_> = self.adopted.runs(span).filter(|(_, held)| *held != wanted).collect();
@@ -134,7 +136,7 @@ fn heirs_of(map: &Map, node: Incarnation) -> Heirs {
     let mut heirs = Heirs::new();
     for (span, holding) in map.runs_of(node) {
         if let Some(heir) = holding.heir.and_then(|heir| map.nodes.get(&heir)) {
-            heirs.entry(heir.address.clone()).or_default().insert(span.group());
+            *heirs.entry(heir.address.clone()).or_default().entry(span.group()).or_default() += span.count();
         }
     }
     heirs
@@ -277,6 +279,7 @@ impl Recall<'_> {
             if !self.can_serve() || heirs.is_empty() {
                 shared.env.sleep(WARM_UP).await;
             } else if is_urgent(&view, node) {
+                drop(workload.until_warm(heirs));
                 workload.on_urgent_recall(shards.clone()).await;
             } else {
                 let lightened = workload.on_recall(shards.clone(), heirs);

@@ -1,9 +1,6 @@
 //! What a member asks of the node that it serves.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::{
     FutureExt, StreamExt,
@@ -14,8 +11,11 @@ use leasehold_control::wire::{Request, Usage};
 use leasehold_model::{Address, GroupId, ShardId};
 use serde::{Deserialize, Serialize};
 
-/// The nodes that recalled shards are to go to, with the groups of each.
-pub type Heirs = BTreeMap<Address, BTreeSet<GroupId>>;
+/// The nodes that recalled shards are to go to, with how many of each group.
+pub type Heirs = BTreeMap<Address, BTreeMap<GroupId, u32>>;
+
+/// An heir of so many of a group's shards starts all of its functions. One of fewer starts those that the owner names.
+pub const MOST_OF_A_GROUP: u32 = GroupId::SHARDS / 2;
 
 /// What to tell the leader once the node's process has ended for certain, and not a moment sooner.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub trait Workload: Send + Sync + 'static {
         std::future::pending().boxed()
     }
 
-    /// All that runs before shards leave at once, and not even this if the move is urgent. It must end within three seconds.
+    /// All that runs before shards leave at once, and an urgent move only calls it. It must end within three seconds.
     fn until_warm(&self, _heirs: Heirs) -> BoxFuture<'_, ()> {
         async {}.boxed()
     }

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream};
 use leasehold_model::{
-    GroupId, Kind, NamespaceId, Shares,
+    GroupId, Kind, NamespaceId, Shares, VersionId,
     catalog::{Catalog, CodeUpdate},
 };
 use leasehold_runtime::Order;
@@ -221,25 +221,25 @@ async fn failovers(node: &ObjectsNode) {
 }
 
 pub async fn warm_groups(node: &ObjectsNode, groups: &BTreeSet<GroupId>) {
-    let Some(storage) = node.member.storage().borrow().clone() else { return };
     let catalog = node.member.catalog();
     let started = node.hosts_of(groups).into_iter().filter(|host| host.started().is_some());
-    let mut versions: BTreeSet<_> = started.map(|host| host.version.id).collect();
-    let targets: Vec<_> = (catalog.tenants().filter(|tenant| groups.contains(&tenant.group)))
+    let classes: Vec<_> = (catalog.tenants().filter(|tenant| groups.contains(&tenant.group)))
         .flat_map(|tenant| catalog.namespaces_of(tenant.id))
         .filter(|it| it.detail.resource().is_none_or(|it| (node.service_code)(it.kind).is_some()))
-        .flat_map(|namespace| Target::all_of(&catalog, namespace.id))
+        .map(|namespace| namespace.id)
+        .collect();
+    warm_classes(node, &classes, started.map(|host| host.version.id).collect()).await;
+}
+
+/// It passes over these `versions`.
+pub async fn warm_classes(node: &ObjectsNode, classes: &[NamespaceId], mut versions: BTreeSet<VersionId>) {
+    let Some(storage) = node.member.storage().borrow().clone() else { return };
+    let catalog = node.member.catalog();
+    let targets: Vec<_> = (classes.iter().flat_map(|class| Target::all_of(&catalog, *class)))
         .filter(|target| versions.insert(target.version))
         .take(MAX_WARMED)
         .collect();
     stream::iter(targets).for_each_concurrent(MAX_WARMING, |target| warm(node, &storage, target)).await;
-}
-
-pub async fn warm_class(node: &ObjectsNode, class: NamespaceId) {
-    let (storage, catalog) = (node.member.storage().borrow().clone(), node.member.catalog());
-    if let Some((storage, target)) = storage.zip(Target::of(&catalog, class).ok()) {
-        warm(node, &storage, target).await;
-    }
 }
 
 async fn warm(node: &ObjectsNode, storage: &Storage, target: Target<'_>) {

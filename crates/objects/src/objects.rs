@@ -163,9 +163,18 @@ impl Objects {
         follow::warm_groups(&self.node, groups).await;
     }
 
-    /// The same for the process of one class.
-    pub async fn warm_class(&self, class: NamespaceId) {
-        follow::warm_class(&self.node, class).await;
+    /// The same for the processes of some classes, in their order.
+    pub async fn warm_classes(&self, classes: &[NamespaceId]) {
+        follow::warm_classes(&self.node, classes, BTreeSet::new()).await;
+    }
+
+    /// How many objects of each class are granted here.
+    pub fn open_by_class(&self) -> BTreeMap<GroupId, BTreeMap<NamespaceId, u32>> {
+        let mut open = BTreeMap::<_, BTreeMap<_, u32>>::new();
+        for grant in self.node.grants.lock().values() {
+            *open.entry(grant.shard.group()).or_default().entry(grant.key.namespace).or_default() += 1;
+        }
+        open
     }
 
     /// Holds calls to these shards, and has their objects finish their work and leave. Gives the shards in parts, each with its

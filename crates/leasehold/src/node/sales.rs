@@ -30,9 +30,10 @@ pub async fn keep_warm(env: Env, member: Member, runtimes: Runtimes, objects: Ob
                     );
                 }
                 if owners.iter().any(|node| node.address == *member.address()) {
-                    hosts.extend(
-                        catalog.namespaces_run_by(function.id).map(|class| objects.warm_class(class.id)),
-                    );
+                    let classes =
+                        Vec::from_iter(catalog.namespaces_run_by(function.id).map(|class| class.id));
+                    let objects = &objects;
+                    hosts.push(async move { objects.warm_classes(&classes).await });
                 }
             }
         }

@@ -81,11 +81,11 @@ impl Workload for NodeWorkload {
     }
 
     fn on_recall(&self, shards: Vec<ShardId>, heirs: Heirs) -> BoxFuture<'_, ()> {
-        join(self.objects.thin_out(shards), until_warm(heirs, &self.peers)).map(drop).boxed()
+        join(self.objects.thin_out(shards), until_warm(heirs, &self.objects, &self.peers)).map(drop).boxed()
     }
 
     fn until_warm(&self, heirs: Heirs) -> BoxFuture<'_, ()> {
-        until_warm(heirs, &self.peers).boxed()
+        until_warm(heirs, &self.objects, &self.peers).boxed()
     }
 
     fn on_urgent_recall(&self, shards: Vec<ShardId>) -> BoxFuture<'_, ()> {
