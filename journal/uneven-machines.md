@@ -12,3 +12,5 @@ One machine can't say why: a thread that stands in for a host is steady, and tak
 24 nodes are the fewest that have scribes, several slow machines at once, and room to avoid them.
 
 A second fleet, of 14 nodes, asks what an opening's crowd waits for after its split has been ordered. It takes that many to serve a crowd that swamps one owner several times over.
+
+A third, of 24 again, asks whether the changes below hold on machines that they were not tuned on, in three runs of each build in turn, and whether a node should lag in a slow region too.

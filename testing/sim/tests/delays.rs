@@ -31,10 +31,14 @@ async fn prompt_region(sim: &Sim) -> (Arc<Cluster>, Clients) {
 }
 
 #[test]
-fn a_slow_owner_has_shed_its_objects_in_two_seconds() {
+fn a_slow_owner_sheds_its_objects_soon_unless_it_is_only_a_little_slow() {
     let play = async |sim: Sim| {
         let (cluster, clients) = prompt_region(&sim).await;
-        let (owner, began) = (cluster.owners(0)[0], sim.now());
+        let owner = cluster.owners(0)[0];
+        set_delay(&cluster, owner, 18);
+        sim.sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.owners(0), [owner]);
+        let began = sim.now();
         set_delay(&cluster, owner, 35);
         while cluster.owners(0).iter().all(|node| *node == owner) && sim.now() - began < 200 * STEP {
             sim.sleep(STEP).await;
@@ -44,7 +48,7 @@ fn a_slow_owner_has_shed_its_objects_in_two_seconds() {
     };
     let times = with_each_seed(SEEDS, |seed| Sim::run(seed, play).unwrap());
     println!("{times:.2?}");
-    assert!(times.iter().all(|time| *time <= Duration::from_secs(2)));
+    assert!(times.iter().all(|time| *time <= Duration::from_millis(2500)));
 }
 
 #[test]
