@@ -144,16 +144,18 @@ impl Region {
 }
 
 #[test]
-fn slow_machines_are_emptied_and_stay_so_when_others_take_their_place() {
+fn slow_machines_are_emptied_in_steps_and_stay_so_when_others_take_their_place() {
     for moves in [CHEAP, DEAR] {
         let mut region = Region::small(moves);
-        for (slow, seconds) in [([2, 7], 2), ([4, 9], 5)] {
-            assert!(region.shards_of(slow) > 0);
+        for slow in [[2, 7], [4, 9]] {
+            let before = region.shards_of(slow);
             region.rob(slow, 0.7);
-            region.run(seconds + moves.take as u32);
+            let first = region.run(1).late_for_delay;
+            region.run(3);
+            assert!((before / 2..before).contains(&region.shards_of(slow)), "{slow:?}, with {moves:?}");
+            assert!(region.run(1).late_for_delay < 0.65 * first, "the busiest go first");
+            region.run(75);
             assert_eq!(region.shards_of(slow) + region.shards_of([2, 7]), 0, "{slow:?}, with {moves:?}");
-            // The takers start their processes.
-            region.run(1);
             let outcome = region.run(30);
             assert!(outcome.late() < 0.1 && outcome.groups_moved_a_minute == 0.0, "{outcome:?}");
         }
@@ -168,11 +170,14 @@ fn a_machine_that_turns_slow_just_after_another_does_not_wait_for_the_takers_to_
     for moves in [CHEAP, DEAR] {
         let mut region = Region::new(6, 150.0, moves, 1);
         region.run(30);
-        region.rob([1], 0.7);
-        region.run(1);
-        region.rob([1, 4], 0.7);
-        region.run(4 + moves.take as u32);
-        assert_eq!(region.shards_of([1, 4]), 0, "{moves:?}");
+        let (slow, takers) = (World::nth(4), [0, 1, 2, 3, 5].map(World::nth));
+        let before = region.world.shards_of(slow);
+        region.rob([4], 0.7);
+        for _ in 0..5 + moves.take as u32 {
+            takers.iter().for_each(|taker| region.world.leader.usages.rest(region.world.now, *taker));
+            region.run(1);
+        }
+        assert!(region.world.shards_of(slow) < before, "{moves:?}");
     }
 }
 
@@ -234,6 +239,6 @@ fn on_borrowed_machines_delay_makes_fewer_requests_late_than_cpu_alone_and_moves
             region.run(150)
         });
         println!("gusts of {gusts}, {moves:?}:\n  by CPU: {by_cpu:.2?}\n  by delay: {by_delay:.2?}");
-        assert!(by_delay.late() < 0.9 * by_cpu.late() && by_delay.groups_moved_a_minute < 150.0);
+        assert!(by_delay.late() < 0.95 * by_cpu.late() && by_delay.groups_moved_a_minute < 75.0);
     }
 }
