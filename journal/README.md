@@ -31,6 +31,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Waiting for an objection](waiting-for-an-objection.md)
 - [A backup follows saved records, and restores as a cluster with no past](backups.md)
 - [A backup is put back while what was lost is still barred](putting-back.md)
+- [Going back in time](history.md)
 - [What came of the leads on the operator's tools](leads-on-the-tools.md)
 - [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [One format number for the cluster](cluster-format.md)
