@@ -91,3 +91,7 @@ This is arithmetic, from a limit of 20,000 open files and the costs above. It ha
 | Control, coordinator | 1 and 3, of 2 cores | |
 
 That is 99 machines and 199 cores. Clients whose network costs them CPU should have 2 cores, which makes 262. A million joins take 75 s at 444 a second for each node, so measure from second 90.
+
+## The question for a fleet, written before the run
+
+One machine holds a tenth of the crowd. With a million sockets, 50,000 polls and 2,000 writes a second on 32 blocks, which of the three targets hold, and what fills first?
