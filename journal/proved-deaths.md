@@ -48,6 +48,21 @@ In the simulation, with a store that takes 20 ms, these are the least and the wo
 
 A crash leaves no time to [prepare the settlement](settling-ahead.md) or to warm the heirs, so both are in its stall.
 
+On real processes, in the [same runs](settling-ahead.md#on-real-processes) of 02831399, three times each:
+
+| Seconds after the kill | The machine is lost | The process crashes |
+| --- | --- | --- |
+| Expired | 2.8 to 3.3 | 0.21 to 0.33 |
+| 6,000 objects on 18 cores: the first answer | 3.9; 3.9; 3.8 | 1.1; 1.2; 1.1 |
+| The last | 4.9; 4.8; 4.9 | **1.9; 1.8; 1.7** |
+| The last on 9 cores | 7.6; 7.6; 7.7 | 3.7; 6.8; 6.3 |
+| At 5,000 requests a second: the longest stall | 4.9; 4.7; 6.3 | **1.6; 2.3; 1.9** |
+| Write p99 in the 8 s that follow | 3.9; 3.7; 5.0 | 0.80; 0.84; 0.66 |
+
+The first 0.2 to 0.3 s includes the rig's own search for the node's children. We guess that the rest is the kernel freeing the node's memory before it closes its files.
+
+A tester who had not written this made 53 faults that were aimed at crashes and preparations, on 4 and 13 nodes, and found nothing. A copy of a machine's memory is tested only in the simulation.
+
 ## What is left
 
 - A lost machine gains nothing, and that is the brief's fault. Tests and fleets therefore kill the herald with the node, unless they ask for a crash.

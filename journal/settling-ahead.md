@@ -74,6 +74,33 @@ at the seventh second to stay away for up to 7 s. Half had their answers at 6.2 
 
 Clients that ignored the header did far worse there, with a median of 17 s, so it must not simply be capped. Those are single runs on a machine with a load average of 100.
 
+## On real processes
+
+Release builds of 16fa4762 and 02831399 took turns, three times each, on an idle machine of 32 AMD EPYC cores. The second has all the changes above, so **no gain here is one change's alone,** but for the settling's time. No answer was wrong.
+
+A node with 6,000 objects of 100 functions is lost, and three heirs take them. The store is a mock with S3 Standard's delays. Clients give an attempt 2 s, and obey `Retry-After`.
+
+| | Heirs of 6 cores: before | After | Of 3 cores: before | After |
+| --- | --- | --- | --- | --- |
+| Settling, s | 0.60; 0.53; 0.57 | 0.28; 0.27; 0.34 | 0.65; 0.45; 0.61 | 0.30; 0.26; 0.32 |
+| First answer | 4.2; 3.9; 4.1 | 3.9; 3.9; 3.8 | 4.6; 3.6; 3.9 | 3.7; 3.6; 3.5 |
+| Median | 4.9; 5.0; 4.9 | 4.6; 4.4; 4.4 | 6.1; 4.7; 4.8 | 4.5; 4.1; 4.4 |
+| Last | 5.2; 6.1; 5.2 | **4.9; 4.8; 4.9** | 9.3; 7.7; 9.9 | **7.6; 7.6; 7.7** |
+| Packs written by then, MB | 0; 47; 0 | 0; 0; 0 | 78; 103; 103 | 85; 103; 50 |
+
+**The target of 5 s is met on 18 cores, narrowly, and missed on 9.** There, half are back by 4.5 s. But attempts that time out at 4 s look like an overload to the door, and a few clients are refused three times, for 1 s each.
+The pacing of rewrites shows no gain. This node has only about 100 MB, so we take those packs for ordinary merges of what was inherited. The study's case of 1 GB was not run again.
+
+Five nodes of 4 cores serve 300 shops at 5,000 requests a second, which keeps them 50 to 80% busy, on S3 Express's delays. The one with the busiest objects is lost.
+
+| | Before | After |
+| --- | --- | --- |
+| Sealed at, s | 3.27; 3.32; 2.99 | 3.25; 3.13; 2.84 |
+| Longest stall | 5.4; 6.4; 6.2 | **4.9; 4.7; 6.3** |
+
+**The target of 4 s is missed,** and the ranges overlap. The seal is no longer the cause: 1.5 to 3.4 s pass after it. After a [crash](proved-deaths.md) only 1.2 to 1.8 s do, though those heirs are cold.
+So we infer that it is the backlog of the lease's 3 s, with its retries, on heirs that have a third of their cores to spare. We have not traced it.
+
 ## Two nodes were expired with no fault
 
 That run's logs are gone, so this is from the code. On its worst machine, work waited 2.7 s for a core *on average.* Two late nodes are not "many" among 300, so they got no patience.
@@ -95,3 +122,7 @@ Their outbound requests wait out a failover of the straggler's heir. We found no
 | Reset the process when the heir falls silent | That cuts the neighbours' work, to save them 2 s |
 
 The wait is as long as the failover, so it is shorter after a [crash](proved-deaths.md).
+
+## The barrier stays
+
+None of it was deleted. A roll from 6313473 moves shards below format 5, which holds calls, so that use must wait a release. A node with a fault or with no heir [needs it too](stragglers.md#what-is-left), and those cases share all its code.
