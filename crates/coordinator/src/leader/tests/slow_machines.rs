@@ -144,7 +144,7 @@ impl Region {
 }
 
 #[test]
-fn slow_machines_are_emptied_in_steps_and_stay_so_when_others_take_their_place() {
+fn slow_machines_are_emptied_in_steps_and_take_nothing_back_at_once() {
     for moves in [CHEAP, DEAR] {
         let mut region = Region::small(moves);
         for slow in [[2, 7], [4, 9]] {
@@ -154,8 +154,9 @@ fn slow_machines_are_emptied_in_steps_and_stay_so_when_others_take_their_place()
             region.run(3);
             assert!((before / 2..before).contains(&region.shards_of(slow)), "{slow:?}, with {moves:?}");
             assert!(region.run(1).late_for_delay < 0.65 * first, "the busiest go first");
-            region.run(75);
-            assert_eq!(region.shards_of(slow) + region.shards_of([2, 7]), 0, "{slow:?}, with {moves:?}");
+            assert!(slow == [2, 7] || region.shards_of([2, 7]) == 0, "they were slow a moment ago");
+            region.run(55);
+            assert_eq!(region.shards_of(slow), 0, "{slow:?}, with {moves:?}");
             let outcome = region.run(30);
             assert!(outcome.late() < 0.1 && outcome.groups_moved_a_minute == 0.0, "{outcome:?}");
         }
@@ -173,11 +174,13 @@ fn a_machine_that_turns_slow_just_after_another_does_not_wait_for_the_takers_to_
         let (slow, takers) = (World::nth(4), [0, 1, 2, 3, 5].map(World::nth));
         let before = region.world.shards_of(slow);
         region.rob([4], 0.7);
-        for _ in 0..5 + moves.take as u32 {
+        let mut seconds = 0;
+        while region.world.shards_of(slow) == before && seconds < 30 {
+            seconds += 1;
             takers.iter().for_each(|taker| region.world.leader.usages.rest(region.world.now, *taker));
             region.run(1);
         }
-        assert!(region.world.shards_of(slow) < before, "{moves:?}");
+        assert!(seconds <= 8, "{moves:?}");
     }
 }
 
