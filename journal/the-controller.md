@@ -1,5 +1,7 @@
 # The controller
 
+[Real machines](uneven-machines.md) later showed that it emptied slow nodes too soon, and all at once. Those rules have changed.
+
 ## The problem
 
 On 100 borrowed machines, 80% of the slowest writes spent most of their time on one whose host was taking over a quarter of its cores. The leader went by CPU, and such a node looks half idle.

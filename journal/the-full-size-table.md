@@ -91,7 +91,7 @@ In the first 30 s at 150,000 they ran out of connections 3.5 million times, so t
 | first call answered | 254 | 2.27 | 2.77 | 3.70 | m248 |
 
 **Two fifths of the cores were idle, and the slowest writes still waited on slow machines,** for 79% of their time. Half of all machines lost a tenth or more. The controller moved 1,300 shards a second, and that didn't clear the tail.
-Opening an object is the largest part of it. We guess that it is cold starts on heirs, which would make moves part of the cause; the traces don't say whether an opening followed a move.
+Opening an object is the largest part of it. We guess that it is cold starts on heirs, which would make moves part of the cause; the traces don't say whether an opening followed a move. [On 24 machines](uneven-machines.md) it was the donors.
 A move spends 1.6 s warming its heirs, 0.4 s from there to the adoption, and 0.3 s more before its first answer.
 
 The typical write is as slow as in the [study of 6313473](where-the-time-goes.md). A third of it is the put with its checks, at 19 ms where a quick one takes 8. Finding a handler's node and going there take 11 ms.

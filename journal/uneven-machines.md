@@ -14,3 +14,149 @@ One machine can't say why: a thread that stands in for a host is steady, and tak
 A second fleet, of 14 nodes, asks what an opening's crowd waits for after its split has been ordered. It takes that many to serve a crowd that swamps one owner several times over.
 
 A third, of 24 again, asks whether the changes below hold on machines that they were not tuned on, in three runs of each build in turn, and whether a node should lag in a slow region too.
+
+## The runs
+
+Nodes had 4 cores, 6 tenants and 100 shops each, drawn by Zipf 0.99. One MinIO held the logs in memory, and there were three clients. A round trip is 2 ms, through tunnels on the machines' own cores.
+The load was 250 requests a second a node, and then jumped to 500. No answer was wrong. The three fleets cost 103 core-hours.
+
+**Hosts' greed changed from run to run by about as much as the builds differ,** so each row gives it. The first run of all is left out: its store was on a machine that lost two thirds of its time, and a put took 58 ms.
+The store and the clients then went on machines that had lost least, though some of those were robbed later.
+
+### Which rules pay
+
+Each row is one run, of a build with temporary switches that was not kept. Cells are at 250, and from 10 s after the jump. A request's CPU is the whole machine's, of which about 1.4 ms are not the product's.
+
+| Rules | Hosts took, % | Write p50; p99 at 250, ms | At 500 | Processes a node, at the end | Starts a second, at 250 | Shards moved a second | CPU ms a request, at 500 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6313473 | 16; 11 | 46; 688 | 57; 762 | 250 | 8 | 58; 10 | 4.66 |
+| None that avoids slow machines | 13; 8 | 36; 315 | 60; 532 | 263 | 0.2 | 0; 10 | 5.01 |
+| Only emptying slow nodes | 16; 11 | 42; 397 | 98; 1,311 | 370 | 33 | 250; 172 | 5.26 |
+| **Only routing by delay** | 10; 9 | **32; 121** | **63; 252** | 343 | 13 | 0; 20 | 5.06 |
+| Both, as in 37d2e7cc | 15; 12 | 43; 182 | 110; 467 | 433 | 59 | 218; 22 | 5.40 |
+| Both, with a bar of 20 ms, two starts at a time on heirs, and no starts as favours | 12; 12 | 43; 190 | 89; 365 | 292 | 11 | 83; 97 | 5.09 |
+
+**Routing by delay pays, and emptying slow nodes cost more than it gained.** So 37d2e7cc had the better tail, and twice the typical write of 6313473 at 500. With those rules off a request also cost 7% more CPU.
+
+- **Emptying fills the others.** A quarter of the nodes or more soon owned nothing, and the rest were 75 to 84% busy, where they had been 55 to 76.
+- **The slow openings are on the donor.** We had guessed at heirs' cold starts. But a slow node gave up six or eight groups at once, and had no cores for their objects' leaving. Calls waited there for up to 1.9 s, where the slowest had taken 0.15 to 0.4 s before.
+- **A robbed node that has been emptied looks roomy,** and was given parts of the hottest groups.
+- **A doubling of all load passed for eight sudden crowds.** Each was taken to grow threefold again. The splits that followed kept write p99 over 2 s for nine seconds.
+- **`/ready` flapped:** 24 nodes went out 105 times in 75 s. A node came back whenever the region's median touched 10 ms, and went out again at its next look, since the 2 s had been counted from its delay and not from its lag.
+
+### What a robbed machine is
+
+The median wait for a core, in ms, over 2 s, in three of those runs. *Full* is the time that a machine worked, plus the time that its host took.
+
+| The host's share of the time asked for | 50 to 60% full | 60 to 70 | 70 to 80 | 80 to 90 | Over 90 |
+| --- | --- | --- | --- | --- | --- |
+| Under 20% | 3 | 4 | 7 | 13 | 45 |
+| 20 to 40 | 5 | 7 | 9 | 22 | 91 |
+| 40 to 60 | 9 | 10 | 15 | 29 | 66 |
+| Over 60 | 19 | 18 | 25 | 36 | 73 |
+
+So it is mostly a *smaller* machine, and less load does help it. [The controller](the-controller.md) had taken its delay for something that no load explains, and so emptied it.
+The share correlates at 0.92 with itself 2 s later, 0.73 after 10 s, and 0.35 after 30. That model had 0.7 after 50 s, so it overrated what a move buys.
+
+### Forwarding is not the trouble
+
+One run at 350 a node, with no rule for slow machines, changed these as it went.
+
+| | Forwarded | Processes a node | CPU ms a request | Write p50, ms |
+| --- | --- | --- | --- | --- |
+| As it is, in three spells of 5 s | 61% | 257 | 5.33; 5.31; 5.34 | 46; 39; 45 |
+| With 95% of offers left out, in the spells before those | 61% | 257 | 5.13; 5.12; 5.02 | 43; 43; 37 |
+| A function earns a process at 1 request a second, not 10 | 39% | 326 | 5.58 | 46 |
+| At 0.25 | 33% | 405 | 5.57 | 37, with hosts taking less |
+
+The offer takes 3 ms of the typical write and 4 to 6% of the CPU. It [keeps a promise](where-a-handler-runs.md#the-offer-stays), so it stays. More handlers at the entry gain nothing: the call crosses the network in place of the request, and each process is colder.
+230 to 260 processes a node are needed. Routing by delay added about 80 in these runs, and emptying about 100.
+
+## The changes
+
+| Commit | What it does | Seen by itself |
+| --- | --- | --- |
+| "Size a node by the share of its time that its host takes" | A robbed node is small, so it sheds by its load and takes little | Only in the leader's model: going by CPU alone made 1.5% of requests late, where [the first version](the-controller.md#a-region-of-100-uneven-machines) had 3.1. The next two are in that figure |
+| "Move shards for a wait only once it is well over the bar" | 10 to 20 ms is left to routing | Not by itself |
+| "Shed a quarter of a node's load at a time" | The busiest group goes first, and the rest only if the wait lasts | Seconds with a shed had write p99 of 110 to 380 ms, against 450 to 950. The first step, of the hottest group on a swamped node, still had 1,400 |
+| "Take no doubling of a group's load for the start of a sudden crowd" | | Not by itself |
+| "Have a node go out only for a lag at every look, and stay out" | | 15 to 19 withdrawals in a run, against 24 to 61 |
+| "Release shards as soon as their heirs say that they are warm" | It deletes a sleep of up to 1.5 s, which was most of the 1.6 s that we had put down to warming | Order to first answer: 0.3 to 0.5 s, in one run. At full size it was 2.3 |
+| "Have an heir of a small part start only the busy classes" | | The first 5 s of an opening had 141, 197 and 451 starts, against 335 to 355. Its latency didn't change |
+
+They were tried on the first fleet, with three more of its robbed machines among the nodes. Each row is one run.
+
+| Build | Hosts took, % | At 250 | The 10 s after the jump | At 500 |
+| --- | --- | --- | --- | --- |
+| 37d2e7cc | 14; 12 | 47; 170 | 438; 9,699 | 178; 5,046, and 2,005 gave up |
+| The changes, but a slow node sheds all at once | 13; 9 | 36; 199 | 111; 836 | 83; 307 |
+| No shedding for a wait at all, nor the new sizes | 15; 14 | 42; 303 | 188; 4,653 | 102; 868 |
+| One group at a time, four times the patience, and lags in a slow region too | 12; 16 | 34; 150 | 128; 549 | 137; 729 |
+
+Never shedding lost when the hottest shop was on a robbed machine: it had nearly all of the slowest writes. More patience left that shop there for 3 s longer, so we kept the old. We guess that lags in a slow region help, but didn't get to try them alone, and they are not in.
+
+## On other machines
+
+These hosts took about half as much. The builds took turns, the new one first. Each run also had an opening of 4,000 a second over 24 seat maps, between the two rates.
+
+| | 37d2e7cc | With the changes |
+| --- | --- | --- |
+| At 250: hosts took, % | 6.7; 6.8; 3.7 | 7.1; 8.6; 7.7 |
+| Write p50, ms | 31; 30; 25 | 31; 32; 33 |
+| Write p99 | **122; 90; 87** | **93; 141; 116** |
+| Shards moved a second | 44; 146; 132 | 29; 59; 15 |
+| The opening's first three seconds: write p99 | 991, 631, 129; 1,196, 533, 143; 639, 373, 240 | 1,049, 565, 152; 1,360, 639, 356; 746, 178, 113 |
+| The 10 s after the jump: write p99 | 1,098; 1,737; 1,376 | 422; 1,458; 532 |
+| At 500: hosts took, % | 6.4; 10.3; 5.7 | 5.0; 8.1; 4.9 |
+| Write p50 | 68; 97; 53 | 50; 71; 54 |
+| Write p99 | **256; 655; 410** | **188; 231; 197** |
+| Shards moved a second | 198; 116; 113 | 0; 13; 6 |
+| Processes a node, at the end | 394; 422; 413 | 356; 386; 359 |
+
+**At 500 the tail is about half, and at 250 it is no better, or worse.** In both, the build that lost had the greedier hosts. With room to spare and few slow machines, emptying them at once may well be right.
+We chose for the rate that the job has, and for the fleet that collapsed. **The targets, 22 and 100 ms at 500, are missed by a factor of two to three.** Nothing here has run on more than 24 nodes.
+
+The new build's last run, at 500:
+
+| Phase, mean ms | The typical write | The slowest 1% | The limit |
+| --- | --- | --- | --- |
+| Client to entry | 4.4 | 13 | 1.9 |
+| Finding a node for the handler, and going there | 8.3 | 26 | |
+| Handler: queued and running | 6.7 | 16 | 1.0 |
+| To the owner and back | 2.3 | 27 | 1.9 |
+| Opening the object, and waiting for its turn | 0.4 | 45 | |
+| Objects: queued and running | 11.9 | 103 | 1.0 |
+| To the scribe and back, and other waits at the gate | 5.1 | 18 | |
+| The put, with its checks | 14.6 | 23 | 7.7 |
+| **In all** | **54** | **272** | **13.5** |
+
+The mean node computed for 2.6 cores, lost 0.2 and had 1.2 idle. Slower machines had 55% of the slowest writes' time.
+
+## What stands in the way
+
+1. **CPU.** At 5 ms a request a node is 70% full, and every step waits. The same machines give 31 and about 100 ms at half the rate.
+2. **A hot shop's one process for objects.** In one run it had most of the slowest writes for 25 s, on a node with idle cores, and neither got a second process nor was split. The pool reckons 0.25 ms for a call, which we guess is a third of its cost here.
+3. **Leaving costs the donor.** A call to a straggler waits behind the departures of objects that nobody is calling.
+4. **An opening** met 1 s in two of five runs of the changes, two of them on 14 nodes. Its crowd waits at the first owner: for its turn, and then for the object to leave. Credit was a small part, so the 5.6 s of the full size is not explained.
+
+## Tests that are weaker
+
+They state the policy, and the policy changed.
+
+| Test | Was | Is |
+| --- | --- | --- |
+| An owner at 35 ms has shed, in the simulation | Within 2 s | Within 2.5, and one at 18 ms stays |
+| Two machines that lose 70%, in the leader's model | Empty in 2 to 6 s, and given nothing later | The late requests fall by a third in 5 s, and they are empty in 60. One that has recovered may take groups |
+| A slow machine whose takers rest | Empty in 4 or 5 s | It has begun in 8 |
+| By delay against by CPU alone | Under 0.9 of the late requests, and 150 moves a minute | Under 0.95, since CPU alone now sees the host, and 75 |
+
+So the aim that a slow node sheds *all* its objects within 2 s is given up. No test on a real cluster covers an heir's starting only the busy classes, or its fallback for an heir of 0.5.0.
+
+## How it could break a promise
+
+| Promise | Risk | What holds it |
+| --- | --- | --- |
+| The seven invariants | None. Only when shards move, and which processes start first, has changed | |
+| A move's stall | A quiet class is cold on the heir of a small part | Its first call waits for one start |
+| A roll | An heir of 0.5.0 doesn't know the list of classes | It is asked for the whole group, as before. An owner of 0.5.0 asks for that too, but not in an urgent move |
+| Too many nodes never withdraw | A node now stays out when its region turns slow | For 10 s at most, and the ring still keeps it to a quarter |
