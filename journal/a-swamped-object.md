@@ -110,7 +110,29 @@ Release builds then ran on an idle AMD EPYC, two clusters at a time on 16 cores 
 | 20 B, 10,000 | 6,826 | 7,924; 4,927 | Gave up | 115; 141 |
 | 20 B, 60,000 | 7,657 | **3,714; 3,192** | Gave up | 134; 194 |
 
-The bold figures are worse than before, and were not looked into. With 661 served the object's thread was 99% busy. At 60,000 it was a quarter busy, and the nodes took 6 cores.
+The bold figures are worse than before. Those at 60,000 are traced [below](#why-it-serves-less-of-60000). With 661 served the object's thread was 99% busy. At 60,000 it was a quarter busy, and the nodes took 6 cores.
+
+## Why it serves less of 60,000
+
+6313473 and the new build ran side by side on an idle AMD EPYC whose host took nothing, with three nodes each and reads of 20 B. Fewer cores stand in for a host that takes them. Each cell has two windows of 6 s, from one run.
+The client has 13,000 connections, and drops a request that finds none.
+
+| Cores a node | Served: 6313473 | New | Refused: 6313473 | New | Read p50, ms: 6313473 | New | Cores left idle: 6313473 | New |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 11,680; 11,232 | 11,965; 9,408 | 0; 0 | 1,715; 20,464 | 1,544; 1,513 | 1,000; 41 | 2.6; 2.8 | 2.1; 2.0 |
+| 2 | 10,739; 10,536 | 6,690; 6,758 | 1,412; 1,965 | 25,091; 24,918 | 1,417; 1,296 | 33; 34 | 1.0; 1.0 | 1.4; 1.4 |
+| 1 | 3,770; 4,196 | 2,178; 2,940 | 24,122; 24,185 | 25,370; 25,324 | 124; 123 | 38; 35 | 0.15; 0.16 | 0.44; 0.51 |
+
+It is no fault of the object's queue or of the throttle. There are three causes.
+
+1. **The host.** The runs above that served 3,200 to 3,700 had their cores held back for 35 and 94 s, and the old build's for 2. With 3 cores that are really there, the new build serves 9,400 to 12,300.
+2. **The old build was offered less.** It kept all 13,000 connections waiting for 1.5 s, holds included, so its client could send only what was served. The new one refuses after 0.5 s, and so is sent 25,000 more a second, at about 50 µs each. Its holds take 41 to 56 ms.
+3. **The door runs too few.** With 1 core both refuse as many, and the new build still serves 30 to 40% less, with a sixth of its cores idle. Its reads are too quick for any call to have been late or refused, so the throttle has ended, and the refusals are the door's.
+   The door used to fall to 24 turns a core only while the cores were full. It now does so while the node's delay is high, which a flood of refusals seems to bring about by itself. 72 turns at 35 ms are 2,060 a second, which is about what was served.
+   This is inferred from those figures. No build with more turns was run.
+
+Nothing was changed. A refusal's profile is flat. Holding refusals for longer would only starve this client of connections, and would triple what a real crowd keeps open.
+What should be tried is more turns while cores are idle, against the spikes that the door's present signal was chosen for.
 
 ## What stands in the way
 

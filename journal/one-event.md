@@ -79,13 +79,55 @@ Three nodes' part of the full size is 200 writes, 5,000 polls and 100,000 people
 - A socket took about 270 KB.
 - **With all 100,000 people there are no figures.** Neither build had finished 80 s after the load's end, and the machine had averaged 15 busy cores.
 
+## At the default size
+
+Three nodes of 4 cores on an idle AMD EPYC, with 5,220 requests a second and 100,000 people in 7 rooms, who join over 75 s. Release builds, a store that takes 6/12 ms for a put, and a limit of 20,000 open files.
+The load was seven processes of `leasehold-check one-event`, as in the benchmark. **Each row is one run,** and covers seconds 85 to 110. No answer was wrong. The last four are one build with a switch for each change.
+
+| Build | Write p50/p99, ms | Poll p99 | Last receiver, worst | Write p99 late in the joins | Sockets closed | Annexes' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 73/gave up | 655 | 12,059 | 639 | 40,654 | 1.6 to 3.0 |
+| **All three changes** | **18/41** | **22** | **909** | 75 | 112 | 1.3 |
+| But rooms share processes | 42/3,932 | Gave up | 5,702 | 158 | 47,043 | 1.5 to 2.2 |
+| But all sockets are woken at once | 23/623 | 541 | 786 | 541 | 0 | 1.3 |
+| But an annex has four threads | 21/48 | 20 | 868 | 141 | 0 | 2.1 |
+
+The guess above was half right. There were two bottlenecks, and mending either alone left writes far over 100 ms.
+
+**Rooms shared a process until it was killed.** Three of them took it past its 2.4 GB at second 72. Their 40,000 people came back at once, and were refused 150,000 times. We take that to be why there had been no figures.
+A room with 1,000 sockets now gets [a process of its own](placing-by-use.md).
+
+**A broadcast stood ahead of every request.** An entry woke all its 33,000 sockets at once, so each step of a write or a poll waited behind them in the node's queue, and again in an annex's. The cores were idle on average, and full for about a quarter of each 2 s.
+Messages still go into the sockets' trays at once, which alone decides their order. But only 32 sockets for each core are woken at a time, and the next only when the annexes have answered behind those.
+
+| Instead | Why not (on paper) |
+| --- | --- |
+| A lane of low priority in the node's queue | It moves the wait to the annex, where requests' connections are too |
+| A fixed rate of frames | It would be too slow for an idle node and too fast for a slow one |
+
+The price is 0.1 to 0.2 s for the last of 100,000. With no annex we saw none: one node of 3 cores on a busy machine, with 9,000 people and 1,000 requests a second, took these turns. The later build has other changes too.
+
+| | Before | After |
+| --- | --- | --- |
+| Write p99, ms | 141; 168; 170 | 88; 60; 36 |
+| Last receiver, worst, ms | 236; 233; 217 | 236; 184; 246 |
+
+**An annex's threads waited for each other,** we suppose for HTTP/2's one lock. With one thread it takes 0.8 cores less, of the 12, and waits for a core a seventh as long.
+
+### What is left
+
+- **The first 10 s miss,** with a write p99 of 430 ms. The event begins on one node, and is split while its rooms fill. The 112 sockets closed in a run with three splits in that time. We suppose that a room moved twice, and they had yet to return from the first move.
+  A room no longer changes process while any are returning, but a split doesn't wait for that.
+- **A join costs about 4 ms:** 1.2 in the handler, 1 in the room and most of the rest in nodes. So the nodes were 81% busy late in the joins, and the last receiver then took 1.5 s.
+- **Annexes take 1.3 of the 4.4 cores** that the steady state needs. A higher limit on open files would spare that.
+
 ## The fleet
 
-This is arithmetic, from a limit of 20,000 open files and the costs above. It has been rehearsed only on loopback: three nodes, three clients and 6,000 people, with one node killed.
+This is arithmetic, from a limit of 20,000 open files and the costs above. On loopback it was rehearsed with three nodes, three clients and 6,000 people, with one node killed, and again with 9,000 after the changes above.
 
 | Role | Machines | Why |
 | --- | --- | --- |
-| Node | 30 of 4 cores and 16 GB | A node holds 42,000 of one tenant's connections, so 24 is the least, with no room for polls or a loss. At 33,333, sockets of 270 KB take 9 GB. An update every 2 s at 236 µs a frame takes 118 of the 120 cores, so it needs gathered broadcasts |
+| Node | 30 of 4 cores and 16 GB | A node holds 42,000 of one tenant's connections, so 24 is the least, with no room for polls or a loss. At 33,333, it took 3.4 GB and 1.5 cores above |
 | Client | 63 of 1 core | Open files alone set this: 16,000 people each, and 4,000 files for requests. Each uses about 530 ports for a node, and under 200 MB. With a higher limit, 8 of 4 cores would do |
 | Store | 2 of 4 cores | 2,000 writes a second, after 13,000 joins a second that are each saved |
 | Control, coordinator | 1 and 3, of 2 cores | |

@@ -56,8 +56,34 @@ A burst needs no weights, because a busy process is given its calls in batches. 
 
 A room is moved at 1,000 sockets, since an abort takes 0.2 ms for each. One that comes from another node shows its crowd only once it has been restored. It is then seated again before anything joins it, at the price of a second restore.
 
+A heavy object's own calls are what keep it from leaving. So its hand-over waits for them for as long as long turns go on, up to 4 s.
+
+## Measured
+
+| | Before | Now |
+| --- | --- | --- |
+| 300 rooms of 1 MB, each read every 2 s, on three nodes | Never settled | No failed call and no restart in the last 20 s of a minute |
+| One event, with 100,000 people | 47,043 sockets closed, and write p99 3.9 s | 112, and 41 ms. [The table](one-event.md#at-the-default-size) |
+
+The main job must not notice. Three nodes of 4 cores ran it for 70 s at 4,500 requests a second, once in each shape, in a build that logged every long turn and each new peak of a heap.
+
+| | The fullest heap | Long turns | Objects moved |
+| --- | --- | --- | --- |
+| 300 shops | 24% | 0 | 0 |
+| One hot shop, with 1,000 carts a process | 26% | 0 | 0 |
+
+So no rule came near to acting. What the timer and the weighing cost was not measured apart.
+
+## Wrong guesses, and what a model tester found
+
+- We took the rooms' crash for a full heap, since the error says "isolate". It was the process's own limit, and sockets lie mostly outside the heap. So a process is also filled at half of that limit.
+- The hand-over's wait was first the length of a turn for each call in flight. Long polls are calls too, so a room with 30 was held for 4 s at each try, and never moved.
+- Only heavy objects were spared for work that can't be seen. At old compatibility dates, and in facets, a neighbour's growth silently cut outbound sockets and streams.
+- A socket that a handler relays closes at any move, and so at these. The owner doesn't know that it is relayed. That is left as it is, and the manual says so.
+
 ## What is left
 
+- **A process that is full of short calls still gets new objects,** since its backlog is guessed at 250 µs a call. On borrowed machines a call took 0.7 to 1 ms, and one such process set a region's slowest 1%. Going by its measured load was not tried.
 - **An object's first long turns stall the objects that already run beside it.** They can't leave, since that needs their process's thread. `a_small_objects_long_transaction_stalls_no_other_object` is still expected to fail.
 - A cache in a module's variable that takes half of the heap looks like objects' memory. Its function then gets a process for each new object, up to 32.
 - Turns under 100 ms move nothing, however many there are.
