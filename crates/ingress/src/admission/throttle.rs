@@ -214,11 +214,13 @@ mod tests {
     #[test]
     fn an_overload_counts_from_the_end_of_a_failover() {
         let mut entry = Entry { is_delayed: true, ..Entry::default() };
-        assert_eq!(entry.after(40, 600).1, 3);
-        entry.throttle.note_failovers(1);
-        assert_eq!(entry.after(19, 600).1, 1);
-        entry.throttle.note_failovers(1);
-        assert_eq!(entry.after(21, 600).1, 3);
+        let mut last = (0, 0);
+        let seconds = [(0, 40), (1, 19), (1, 21)].map(|(failovers, ticks)| {
+            entry.throttle.note_failovers(failovers);
+            last = (0..ticks).fold(last, |(under_way, _), _| entry.tick(under_way, 600));
+            last.1
+        });
+        assert_eq!(seconds, [3, 1, 3]);
     }
 
     #[test]
