@@ -78,13 +78,16 @@ The offer takes 3 ms of the typical write and 4 to 6% of the CPU. It [keeps a pr
 | --- | --- | --- |
 | "Size a node by the share of its time that its host takes" | A robbed node is small, so it sheds by its load and takes little | Only in the leader's model: going by CPU alone made 1.5% of requests late, where [the first version](the-controller.md#a-region-of-100-uneven-machines) had 3.1. The next two are in that figure |
 | "Move shards for a wait only once it is well over the bar" | 10 to 20 ms is left to routing | Not by itself |
-| "Shed a quarter of a node's load at a time" | The busiest group goes first, and the rest only if the wait lasts | Seconds with a shed had write p99 of 110 to 380 ms, against 450 to 950. The first step, of the hottest group on a swamped node, still had 1,400 |
+| "Shed a quarter of a node's load at a time" | The busiest group goes first, and the rest only if the wait lasts | Seconds with a shed had write p99 of 110 to 380 ms, against 210 to 950. The first step, of the hottest group on a swamped node, still had 1,400 |
 | "Take no doubling of a group's load for the start of a sudden crowd" | | Not by itself |
 | "Have a node go out only for a lag at every look, and stay out" | | 15 to 19 withdrawals in a run, against 24 to 61 |
 | "Release shards as soon as their heirs say that they are warm" | It deletes a sleep of up to 1.5 s, which was most of the 1.6 s that we had put down to warming | Order to first answer: 0.3 to 0.5 s, in one run. At full size it was 2.3 |
 | "Have an heir of a small part start only the busy classes" | | The first 5 s of an opening had 141, 197 and 451 starts, against 335 to 355. Its latency didn't change |
 
-They were tried on the first fleet, with three more of its robbed machines among the nodes. Each row is one run.
+As measured, that last one started a class if its open objects, times the heir's part of 256 shards, came to two. That undercounts on an owner that has only a part itself, and leaves a single hot object's class cold.
+It now starts the classes that have an open object in those very shards, which we have not measured.
+
+All but the last were tried on the first fleet, with three more of its robbed machines among the nodes. Each row is one run.
 
 | Build | Hosts took, % | At 250 | The 10 s after the jump | At 500 |
 | --- | --- | --- | --- | --- |

@@ -136,7 +136,8 @@ fn heirs_of(map: &Map, node: Incarnation) -> Heirs {
     let mut heirs = Heirs::new();
     for (span, holding) in map.runs_of(node) {
         if let Some(heir) = holding.heir.and_then(|heir| map.nodes.get(&heir)) {
-            *heirs.entry(heir.address.clone()).or_default().entry(span.group()).or_default() += span.count();
+            let groups = heirs.entry(heir.address.clone()).or_default();
+            groups.entry(span.group()).or_default().extend(span.shards());
         }
     }
     heirs

@@ -11,8 +11,8 @@ use leasehold_control::wire::{Request, Usage};
 use leasehold_model::{Address, GroupId, ShardId};
 use serde::{Deserialize, Serialize};
 
-/// The nodes that recalled shards are to go to, with how many of each group.
-pub type Heirs = BTreeMap<Address, BTreeMap<GroupId, u32>>;
+/// The nodes that recalled shards are to go to, with their shards of each group.
+pub type Heirs = BTreeMap<Address, BTreeMap<GroupId, Vec<ShardId>>>;
 
 /// An heir of so many of a group's shards starts all of its functions. One of fewer starts those that the owner names.
 pub const MOST_OF_A_GROUP: u32 = GroupId::SHARDS / 2;

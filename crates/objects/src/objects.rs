@@ -168,11 +168,15 @@ impl Objects {
         follow::warm_classes(&self.node, classes, BTreeSet::new()).await;
     }
 
-    /// How many objects of each class are granted here.
-    pub fn open_by_class(&self) -> BTreeMap<GroupId, BTreeMap<NamespaceId, u32>> {
-        let mut open = BTreeMap::<_, BTreeMap<_, u32>>::new();
+    /// The shard of each object that is granted here, by its group and class.
+    pub fn open_by_class(&self) -> BTreeMap<GroupId, BTreeMap<NamespaceId, Vec<ShardId>>> {
+        let mut open = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for grant in self.node.grants.lock().values() {
-            *open.entry(grant.shard.group()).or_default().entry(grant.key.namespace).or_default() += 1;
+            open.entry(grant.shard.group())
+                .or_default()
+                .entry(grant.key.namespace)
+                .or_default()
+                .push(grant.shard);
         }
         open
     }

@@ -4,7 +4,7 @@
 //! came sooner would only wait there.
 //!
 //! A crowd's group may go to dozens of heirs. Were each to start all of its functions, their cores would be full just as the
-//! crowd came. So an heir of a small part starts only the classes that are busy, and the others when they are called.
+//! crowd came. So an heir of a small part starts only the classes that are in use there, and the others when they are called.
 
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
@@ -16,7 +16,7 @@ use axum::{
 };
 use futures::{FutureExt, future::join_all};
 use leasehold_member::{Heirs, MOST_OF_A_GROUP};
-use leasehold_model::{Address, GroupId, NamespaceId};
+use leasehold_model::{Address, GroupId, NamespaceId, ShardId};
 use leasehold_objects::Objects;
 use leasehold_peer::Peers;
 use serde::Serialize;
@@ -27,8 +27,6 @@ const GROUPS: &str = "/heir/warm";
 const CLASSES: &str = "/heir/warm-classes";
 /// The leader expects a release within 4 s of its recall.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A class is busy if the heir's shards would have so many of its open objects.
-const BUSY_OBJECTS: u32 = 2;
 
 /// The heirs are asked even if this is not awaited. One that can't be asked only starts cold.
 pub fn until_warm(heirs: Heirs, objects: &Objects, peers: &Peers) -> impl Future<Output = ()> + use<> {
@@ -38,9 +36,9 @@ pub fn until_warm(heirs: Heirs, objects: &Objects, peers: &Peers) -> impl Future
         let asks = heirs.iter().map(|(heir, shares)| async move {
             let (mut groups, mut classes) = (BTreeSet::new(), Vec::new());
             for (group, shards) in shares {
-                match *shards >= MOST_OF_A_GROUP {
+                match shards.len() as u32 >= MOST_OF_A_GROUP {
                     true => _ = groups.insert(*group),
-                    false => classes.extend(busy(open.get(group).into_iter().flatten(), *shards)),
+                    false => classes.extend(busy(open.get(group).into_iter().flatten(), shards)),
                 }
             }
             if !classes.is_empty() && ask(peers, heir, CLASSES, &classes).await == Some(StatusCode::NOT_FOUND)
@@ -56,12 +54,16 @@ pub fn until_warm(heirs: Heirs, objects: &Objects, peers: &Peers) -> impl Future
     tokio::spawn(asking).map(drop)
 }
 
-/// Of a group's classes, with their open objects, for an heir of so many shards. The busiest is first, and always counts.
-fn busy<'a, Class: Copy + 'a>(open: impl Iterator<Item = (&'a Class, &'a u32)>, shards: u32) -> Vec<Class> {
-    let mut open = Vec::from_iter(open);
-    open.sort_by_key(|(_, objects)| Reverse(**objects));
-    let count = open.partition_point(|(_, objects)| **objects * shards >= BUSY_OBJECTS * GroupId::SHARDS);
-    open.iter().take(count.max(1)).map(|(class, _)| **class).collect()
+/// The classes that have an open object in these shards, the most numerous first. That one always counts, since its new objects are coming.
+fn busy<'a, Class: Copy + 'a>(
+    open: impl Iterator<Item = (&'a Class, &'a Vec<ShardId>)>,
+    shards: &[ShardId],
+) -> Vec<Class> {
+    let (mut open, shards) = (Vec::from_iter(open), BTreeSet::from_iter(shards));
+    open.sort_by_key(|(_, objects)| Reverse(objects.len()));
+    let is_used = |objects: &[ShardId]| objects.iter().any(|shard| shards.contains(shard));
+    let used = open.iter().enumerate().filter(|(rank, (_, objects))| *rank == 0 || is_used(objects));
+    used.map(|(_, (class, _))| **class).collect()
 }
 
 async fn ask(peers: &Peers, heir: &Address, path: &str, wanted: &impl Serialize) -> Option<StatusCode> {
@@ -87,10 +89,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_smaller_an_heirs_part_the_fewer_classes_it_starts() {
-        let open = BTreeMap::from([('a', 3), ('b', 100), ('c', 20)]);
-        let started = [1, 6, 64, 127].map(|shards| String::from_iter(busy(open.iter(), shards)));
-        assert_eq!(started, ["b", "b", "bc", "bc"]);
-        assert!(busy(open.iter().take(0), 64).is_empty());
+    fn an_heir_starts_the_busiest_class_and_those_whose_objects_it_gets() {
+        let shards = |numbers: &[u32]| Vec::from_iter(numbers.iter().copied().map(ShardId));
+        let open = BTreeMap::from([('a', shards(&[1])), ('b', shards(&[2, 3, 3])), ('c', shards(&[1, 4]))]);
+        let started = |numbers| String::from_iter(busy(open.iter(), &shards(numbers)));
+        assert_eq!([started(&[9]), started(&[4, 5]), started(&[1])], ["b", "bc", "bca"]);
+        assert!(busy(open.iter().take(0), &shards(&[1])).is_empty());
     }
 }
