@@ -127,13 +127,13 @@ async fn beside<T: Framed>(files: &Files, estate: &FileId, part: u64) -> Result<
 }
 
 /// What a bucket has of `shards` from their earlier owners, for shards whose source is gone, as it is from an older
-/// copy of that bucket. It leaves out those of which it has nothing, or less than a backup.
+/// copy of that bucket. It leaves out those of which it has nothing, or less than a backup. Each part has the states that its log passed.
 pub(super) async fn from_earlier_owners(
     files: &Files,
     bucket: &Bucket,
     shards: &Epochs,
     backed_up: &BackedUpShards,
-) -> Result<Vec<Manifest>, Fault> {
+) -> Result<Vec<(Manifest, Option<Passed>)>, Fault> {
     let (mut parts, mut before) = (Vec::new(), shards.clone());
     while !before.is_empty() {
         let counts = |shard, trace: &Trace| before.get(&shard).is_some_and(|epoch| trace.epoch < *epoch);
@@ -154,7 +154,7 @@ pub(super) async fn from_earlier_owners(
                     used.insert(shard, shards[&shard]);
                 }
             }
-            parts.push(left.narrowed(used));
+            parts.push((left.narrowed(used), reached.passed.map(|it| Passed(it.into_iter().collect()))));
         }
     }
     Ok(parts)

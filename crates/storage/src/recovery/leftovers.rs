@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Fault, Remains,
-    format::{Epochs, Layer, Loss, Manifest, Place, ShardSet},
+    format::{Epochs, Layer, Loss, Manifest, Passed, Place, ShardSet},
     holdings::Holdings,
     packs::{Trail, Walk},
 };
@@ -38,9 +38,11 @@ impl Archive {
             let left =
                 unless_down(&files.env, &bucket, from_earlier_owners(files, &bucket, &shards, backed_up));
             let left = left.await.flatten().inspect_err(|_| unread.push(url.clone()));
-            for part in left.unwrap_or_default() {
+            for (part, passed) in left.unwrap_or_default() {
                 let (part, faults) = load_indexes(files, part, Faults::new(), &ShardSet::default()).await;
-                visit(Portion::new(files, Holdings::new(part), faults)?).await?;
+                let mut holdings = Holdings::new(part);
+                holdings.passed = passed;
+                visit(Portion::new(files, holdings, faults)?).await?;
             }
         }
         Ok(unread)
@@ -53,10 +55,11 @@ impl Archive {
         shard: ShardId,
         lost: Vec<(ObjectKey, Remains)>,
     ) -> Result<(Vec<(ObjectKey, Remains)>, Problems), Fault> {
-        let (mut improved, mut unread) = (Vec::new(), Problems::new());
+        let (mut improved, mut others, mut unread) = (Vec::new(), Vec::new(), Problems::new());
         for (key, remains) in lost {
             match backup.improves_on(shard, key, remains).await {
-                Ok(improves) => improved.extend(improves.then_some((key, remains))),
+                Ok(true) => improved.push((key, remains)),
+                Ok(false) => others.push((key, remains)),
                 Err(fault) => unread.push(fault.of_object(shard, key)?),
             }
         }
@@ -74,7 +77,41 @@ impl Archive {
                 improved.extend((!is_intact).then_some(unsure));
             }
         }
+        improved.extend(self.passed_in_tail(backup, shard, others).await?);
         Ok((improved, unread))
+    }
+
+    /// A copy that was taken in mid-fold has a pack that its checkpoint lacks. What remains of an object may be its state in
+    /// that pack, which the copy's log leads past in one step.
+    async fn passed_in_tail(
+        &self,
+        copy: &Portion,
+        shard: ShardId,
+        lost: Vec<(ObjectKey, Remains)>,
+    ) -> Result<Vec<(ObjectKey, Remains)>, Fault> {
+        let mut found = Vec::new();
+        let Some(Passed(passed)) = copy.holdings.passed.as_ref().filter(|_| !lost.is_empty()) else {
+            return Ok(found);
+        };
+        let Some((before, after)) = self.around_lost_packs(shard).await? else { return Ok(found) };
+        let tail = copy.holdings.manifest.layers.last().map(|layer| &layer.pack.id);
+        for (key, remains) in lost {
+            let (Remains::Earlier(checksum) | Remains::MaybeEarlier { after: checksum, .. }) = remains else {
+                continue;
+            };
+            let trails = [Trail::through(&before, (shard, key)), copy.holdings.trail((shard, key))];
+            let [Ok(ours), Ok(theirs)] = &Trail::follow_all(&self.files, &trails).await[..] else { continue };
+            // A pack that lies elsewhere, or follows a lost one, may be later than the copy, and only repeat a state.
+            let is_in_copy = |layer: &&Layer| tail.is_some_and(|it| it.bucket == layer.pack.id.bucket);
+            let is_passed = before.iter().filter(is_in_copy).any(|layer| trails[0].ends_in(&layer.pack))
+                && (matches!(remains, Remains::Earlier(_))
+                    || !after.iter().any(|it| it.pack.index.has(&(shard, key))))
+                && ours.head().checksum.0 == checksum
+                && theirs.head().checksum.0 != checksum
+                && passed.contains(&ours.head().digest(&key));
+            found.extend(is_passed.then_some((key, remains)));
+        }
+        Ok(found)
     }
 
     /// The layers of a shard's source before the first whose index is lost, and those after the last. Its heir may

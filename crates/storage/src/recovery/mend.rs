@@ -138,7 +138,10 @@ async fn without_source(
 ) -> Result<Vec<Manifest>, Fault> {
     let Err(fault) = files.read_manifest::<Manifest>(source).await else { return Ok(Vec::new()) };
     fault.damage()?;
-    from_earlier_owners(files, &files.buckets.named(source.bucket.as_ref())?, forgiven, backed_up).await
+    let parts =
+        from_earlier_owners(files, &files.buckets.named(source.bucket.as_ref())?, forgiven, backed_up)
+            .await?;
+    Ok(parts.into_iter().map(|(part, _)| part).collect())
 }
 
 /// That estate may be a settler's too.

@@ -1,10 +1,14 @@
 //! The nodes' bucket is put back to an older copy, and the loss is accepted.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use leasehold_bucket::Store;
+use leasehold_model::Tick;
+use leasehold_storage::{Archive, Portion, Roots};
 use tokio::time::sleep;
 
-use crate::{losses::back_up, world::*};
+use crate::{losses::back_up, retiring::add_log_bucket, world::*};
 
 async fn copy(world: &World) -> Vec<(String, Bytes)> {
     let mut files = Vec::new();
@@ -109,4 +113,44 @@ async fn a_copy_and_a_backup_with_no_fold_between_them_are_ordered_too() {
         heir.isolate_losses(&backed_up).await.unwrap();
         assert_eq!(heir.storage.remains(object.0, object.1).await.unwrap().is_some(), is_backup_later);
     }
+}
+
+/// The copy has a fold's pack, but not its checkpoint. So its log leads past the state in that pack in one step.
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_taken_in_mid_fold_improves_on_that_folds_pack() {
+    let mut world = World::new();
+    let (elsewhere, bucket) = add_log_bucket(&mut world);
+    let buckets = vec![bucket.url().clone()];
+    let (node, heir, object @ (shard, key)) = (world.join_logging_to(bucket), world.join(), place(0, 0));
+    node.storage.extend_lease(Tick(Duration::MAX));
+    world.assign(&node, &[shard]);
+    node.write(object, b"checkpointed").await;
+    sleep(seconds(6)).await;
+    node.write(object, b"folded").await;
+    let count = elsewhere.keys("state/").await.len();
+    node.storage.prepare_release();
+    sleep(Duration::from_millis(1)).await;
+    node.write(object, b"logged").await;
+    let files = copy(&elsewhere).await;
+    assert_eq!(elsewhere.keys("state/").await.len(), count + 1);
+    node.write(object, b"lost").await;
+    world.hand_over(&node, &heir, &[shard]).await;
+    heir.read(object).await;
+    node.storage.stop();
+    world.bury(&node).await;
+    heir.storage.stop();
+    put_back(&elsewhere, files).await;
+
+    let heir = world.fail_over(&heir).await;
+    heir.isolate_losses(&Default::default()).await.unwrap();
+    let lost = vec![(key, heir.storage.remains(shard, key).await.unwrap().unwrap())];
+    let archive = Archive::new(world.env.clone(), world.buckets.clone(), Roots { buckets, ..world.roots() });
+    let improved = parking_lot::Mutex::new(Vec::new());
+    let visit = async |portion: Portion| {
+        let (more, problems) = archive.improved_by(&portion, shard, lost.clone()).await?;
+        improved.lock().extend(more);
+        Ok(problems)
+    };
+    archive.read_former_buckets(|_| true, &Default::default(), visit).await.unwrap();
+    assert_eq!(improved.into_inner(), lost);
 }

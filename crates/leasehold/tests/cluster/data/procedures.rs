@@ -1,9 +1,11 @@
 //! The manual's procedures, word for word. Each meets a first cluster and a restored one, with every kind of data, in shards
 //! that have moved.
 
-use std::{fs, path::PathBuf, process::Output};
+use std::{fs, path::PathBuf, process::Output, time::Duration};
 
-use leasehold_testbed::{Fleet, Launch, Member, Script, client, eventually, fails, printed, succeeds};
+use leasehold_testbed::{
+    Fleet, Launch, Member, PATIENCE, Script, client, eventually, fails, printed, succeeds,
+};
 use serde_json::json;
 
 use super::{
@@ -293,6 +295,13 @@ async fn an_older_log_bucket(mut site: Site) {
 }
 
 async fn an_older_copy_of_a_log_bucket_that_the_shards_have_left(mut site: Site) {
+    // A restore puts its packs in the control bucket. A copy that still led to those would be of no use once they were swept.
+    let are_swept = async {
+        while !site.files("state/").await.is_empty() {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    tokio::time::timeout(3 * PATIENCE, are_swept).await.expect("the restored packs leave the control bucket");
     site.back_up().await;
     site.write().await;
     let (count, snapshot) = (site.written, Snapshot::take(&site.shop.fleet, site.logs));
