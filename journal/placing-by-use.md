@@ -65,6 +65,9 @@ A heavy object's own calls are what keep it from leaving. So its hand-over waits
 | 300 rooms of 1 MB, each read every 2 s, on three nodes | Never settled | No failed call and no restart in the last 20 s of a minute |
 | One event, with 100,000 people | 47,043 sockets closed, and write p99 3.9 s | 112, and 41 ms. [The table](one-event.md#at-the-default-size) |
 
+Rooms too small for a process of their own were tried once, on 3 cores of a busy machine: 40,000 people joined 80 rooms on one node. At 1.8 GB, 29 objects left with 10,998 sockets. None closed, and the process grew no more.
+But 496 requests timed out in that run, which is 2.5 s of them. We suppose that was the aborts, since a quarter of the rooms leave at once. To send them off in turn was not tried.
+
 The main job must not notice. Three nodes of 4 cores ran it for 70 s at 4,500 requests a second, once in each shape, in a build that logged every long turn and each new peak of a heap.
 
 | | The fullest heap | Long turns | Objects moved |
