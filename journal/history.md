@@ -82,3 +82,9 @@ The random test of storage failed on its twelfth seed after the rebuild. It expe
 ## Measured
 
 [The internals](../docs/internals/history.md#figures) have the costs and times.
+History added 1, 17 and 8 µs to the node's 740 to 790 µs a request, in three stretches side by side, which is under 1% of a request's CPU. It added 0.6% to the puts.
+
+On storage alone (`--example measure -- --latency-ms 5 --rate 2000 --seconds 12`, with and without `--history`, in a development build on busy cores), a commit took 119, 120 and 116 µs with it, and 112, 123 and 96 without. The noise is as large as the difference.
+Both sides of both comparisons copy the old bytes of each page, which a commit now always does, so that part is not measured. Nor is a failover with and without history: its path has no request for it, but an heir reads up to a dozen marks, one second after it has adopted.
+
+The simulation's scene passed its 120 seeds. Of 300 on an earlier build, one never converged after a swapped store during a storm, with the leader missing an anchor for good. That was not traced, and no file of history was named in it.
