@@ -79,6 +79,21 @@ That can befall any copy that is taken just before a merge, but history had no r
 
 The random test of storage failed on its twelfth seed after the rebuild. It expected an exact time after a bulk write in the same fold, which the new rule above gives up. It now accepts the state before that write, and nothing else.
 
+## What a model tester found after the rebuild
+
+**A time just after a restore gave the state from before it,** if one more write followed within the fold. A restore is logged in pieces, so its undo is dug, and a dug step lasts to the fold's end.
+The random test had counted restores as bulk writes, and so allowed it. It no longer does.
+
+| Way | Outcome |
+| --- | --- |
+| Name restores among the inexact cases | The state given is the very one that its user had just got rid of |
+| Let a dug step end in mid-fold | It would make the time after any bulk write exact, but changes what every dig may assume. Not tried |
+| Fold before the restore answers | Forced folds are 500 ms apart, so `revert --at` would wait that long again for each batch |
+| **Answer, and keep the object until the fold** | Chosen. Only that object's next call waits, for about half a second. A move or another restore takes it at once, and folds anyway |
+
+**`onNextSessionRestoreBookmark` cut its own call after 0.4 s,** so code that saved the undo somewhere slow lost it. The session was ended by a forced hand-over, which takes a call that makes no progress for a long poll.
+While an object has a promise, its calls now count as promised work, and get the 8 s of that. The price is that a real long poll delays the restore by as much.
+
 ## Measured
 
 [The internals](../docs/internals/history.md#figures) have the costs and times.

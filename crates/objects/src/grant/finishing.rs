@@ -129,11 +129,13 @@ impl Stay<'_> {
     }
 
     /// A call from an object may be a step of that one's promised work. One that has called on is no mere long poll.
+    /// An object that has asked to be restored ends its own session, and one of its calls has the bookmark that undoes that.
     pub fn has_promised_calls(&self) -> bool {
-        let awaits_close = self.guests.awaits_close();
+        let (awaits_close, is_to_be_restored) = (self.guests.awaits_close(), self.object.promise().is_some());
         let state = self.grant.state.lock();
         awaits_close
             || state.promised_calls > 0
+            || state.in_flight > 0 && is_to_be_restored
             || state.in_flight > 0 && self.agent.get().is_some_and(|it| it.is_calling_for(Duration::ZERO))
     }
 }

@@ -150,8 +150,7 @@ async fn wander(seed: u64) {
             10..12 if !sure.is_empty() => {
                 let (place, bookmark, files) = sure[world.roll(sure.len())].clone();
                 let before = node.files(place).await;
-                sure.push((place, node.go_back(place, bookmark).await.unwrap(), vec![before.clone()]));
-                bulk.push((place, world.env.wall_ms(), before));
+                sure.push((place, node.go_back(place, bookmark).await.unwrap(), vec![before]));
                 assert!(files.contains(&node.files(place).await), "seed {seed}: {bookmark:?}");
             }
             _ => {
@@ -382,6 +381,31 @@ async fn the_moment_before_a_bulk_write_is_exact() {
     node.edit(object, 1, b"and more").await;
     node.go_back(object, then).await.unwrap();
     assert_eq!(node.files(object).await, files);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_moment_after_a_restore_is_exact() {
+    for is_promised in [true, false] {
+        let world = keeping(0, 30);
+        let (node, object, dir) = (world.owner_of(1), place(0, 0), tempfile::tempdir().unwrap());
+        node.edit(object, 0, b"good").await;
+        let bookmark = node.history().current(object).await.unwrap();
+        node.edit(object, 0, b"bad").await;
+        if is_promised {
+            let past = node.history().find(&[object], bookmark).await.unwrap().remove(0);
+            let opened = node.restored(object).await;
+            assert!(opened.commit_promise(&past).unwrap());
+            node.history().keep_promise(opened.into(), dir.path()).await.unwrap();
+        } else {
+            node.go_back(object, bookmark).await.unwrap();
+        }
+        let files = node.files(object).await;
+        sleep(Duration::from_millis(1)).await;
+        let then = node.now(&world).await;
+        node.edit(object, 1, b"later").await;
+        node.go_back(object, then).await.unwrap();
+        assert!(node.read(object).await.starts_with(b"good") && node.files(object).await == files);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,6 +18,7 @@ export class Diary extends DurableObject {
   now() { return this.ctx.storage.getCurrentBookmark(); }
   at(ms) { return this.ctx.storage.getBookmarkForTime(ms); }
   restore(bookmark) { return this.ctx.storage.onNextSessionRestoreBookmark(bookmark); }
+  wait(ms) { return scheduler.wait(ms); }
   abort() { this.ctx.abort(); }
   setAlarm(ms) { return this.ctx.storage.setAlarm(ms); }
   getAlarm() { return this.ctx.storage.getAlarm(); }
@@ -110,6 +111,19 @@ async fn an_object_goes_back_and_forth_through_a_move_and_a_death() {
         [read(&app, "alice").await, read(&app, "bob").await],
         [json!(["a", "b", "d", "e"]), json!([])]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_goes_on_after_asking_for_a_restore_returns_its_undo() {
+    let fleet = Fleet::start(1, 1).await;
+    let app = fleet.deploy(diaries()).await;
+    let first = run(&app, "alice", json!([["write", "a"], ["now"]])).await;
+    // The wait is far longer than a hand-over gives a call that is not promised work.
+    let slow = json!([["write", "b"], ["restore", first], ["wait", 2000], ["write", "c"], ["read"]]);
+    let results = app.post("/alice", slow.to_string()).await.ok().json();
+    assert_eq!([&results[4], &read(&app, "alice").await], [&json!(["a", "b", "c"]), &json!(["a"])]);
+    run(&app, "alice", json!([["restore", results[1]]])).await;
+    assert_eq!(read(&app, "alice").await, results[4]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

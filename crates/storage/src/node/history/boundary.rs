@@ -35,7 +35,7 @@ impl History {
         is_served.then_some(()).ok_or(HistoryError::NotHere)
     }
 
-    async fn fold(&self) {
+    pub(super) async fn fold(&self) {
         let (node, through) = (&self.node, self.node.backlog.borrow().applied_through);
         loop {
             {

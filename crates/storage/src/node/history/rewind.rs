@@ -2,11 +2,11 @@
 //!
 //! A rewind is its objects' one holder, and its commits pass the log, the fence and the gate like any others.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, pin::pin, sync::Arc};
 
 use futures::{
-    StreamExt,
-    future::{select_all, try_join_all},
+    FutureExt, StreamExt,
+    future::{select, select_all, try_join_all},
     stream::FuturesUnordered,
 };
 use leasehold_model::{Kind, NamespaceId, ObjectId, ObjectKey, ShardId};
@@ -172,9 +172,33 @@ impl History {
         let gates =
             holds.iter().map(|hold| Gate { node: node.clone(), grant: Some(hold.grant.clone()) }.pass());
         match try_join_all(gates).await {
-            Ok(_) => outcome,
+            Ok(_) => {
+                self.hold_until_folded(holds);
+                outcome
+            }
             Err(_) if has_committed => Err(HistoryError::OutcomeUnknown),
             Err(_) => Err(HistoryError::NotHere),
+        }
+    }
+
+    /// A restore's undo is dug, and so takes in its object's later commits of the same fold. If there were any, a time just
+    /// after the restore would lead to the state before it. Whoever wants an object back gets it at once.
+    fn hold_until_folded(&self, mut holds: Vec<Arc<Hold>>) {
+        holds.retain(|hold| hold.grant.last_commit().is_some() && self.node.recorder.is_on());
+        let Some(place) = holds.first().map(|hold| hold.grant.place) else { return };
+        let history = self.clone();
+        let folded = async move {
+            if history.catch_up(place).await.is_ok() {
+                history.fold().await;
+            }
+        };
+        let folded = folded.boxed().shared();
+        for hold in holds {
+            let folded = folded.clone();
+            self.node.spawn(async move {
+                select(pin!(hold.grant.wanted_back()), folded).await;
+                drop(hold);
+            });
         }
     }
 
