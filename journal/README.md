@@ -13,7 +13,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Absence is never evidence](absence.md)
 - [Fewer puts: a writer that adapts, and scribes](scribes.md)
 - [A save in one round trip](one-round-trip.md)
-- [Followers: confirming on disks](followers.md)
+- [Followers: confirming on disks](followers.md), and [under real losses of power](followers-and-power.md)
 - [One put for a write through two objects](one-put.md)
 - [Restoring 6,000 objects at once](restoring-thousands.md)
 - [Serving a large object while its pages arrive](pages-on-demand.md)
@@ -57,6 +57,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [How many groups, and starts in turn](group-size.md)
 - [Placing by demand](placing-by-demand.md)
 - [A controller that goes by delay](the-controller.md)
+- [Which rules pay on uneven machines](uneven-machines.md)
 
 ## Overload and sales
 

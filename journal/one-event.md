@@ -137,3 +137,40 @@ That is 99 machines and 199 cores. Clients whose network costs them CPU should h
 ## The question for a fleet, written before the run
 
 One machine holds a tenth of the crowd. With a million sockets, 50,000 polls and 2,000 writes a second on 32 blocks, which of the three targets hold, and what fills first?
+
+## On 96 machines
+
+Thirty nodes of 4 cores, two MinIOs in memory and 63 clients of 2 cores ran a release build of "Write down the questions for two fleets". Traffic went through tunnels on the machines' own cores. There were two runs, which cost 54 core-hours.
+
+    leasehold-check fleet ... --one-event --seconds 215 --load "--rate 52200 --ramp 90 --waiting 1000000 --join-seconds 130"
+    leasehold-check fleet ... --one-event --seconds 170 --load "--rate 5220 --ramp 20 --steps 95=17400,130=52200 --waiting 330000 --join-seconds 88"
+
+**All three targets are missed.** The full size collapsed at second 49, when under two fifths of the people had come, and did not recover. A third of it held, but for its writes' tail. Neither run had a wrong answer, of 896,000 and 580,000 calls that were checked. The first left 3 objects unread.
+
+| | Target | Run 1, seconds 25 to 45 | Run 1, from 90 | Run 2, 105 to 130 | Run 2, 140 to 170 |
+| --- | --- | --- | --- | --- | --- |
+| People | 1,000,000 | Up to 345,000, with 7,700 joining a second | | 330,000 | 330,000 |
+| Saved writes a second | 2,000 | 791 | 316 | 676, as offered | 1,996 |
+| Write p50; p99, ms | 22; 100 | 158; 885 | Gave up | 55; 328 | 487; 13,500 |
+| Polls answered a second; failed | 50,000; 0 | 19,498; 0 | About 4,100; most | 16,666; 0 | 27,994; 22,094 |
+| The oldest poll, ms | 1,000 | 918 | | 975 | 942 |
+| The last receiver of the median update, ms | 2,000 | 2,261 | Never | 983 | Never |
+| A node's cores: computing; taken by its host; idle | | 2.6; 0.3; 0.9 | | 1.0; 0.2; 2.7 | 2.7; 0.3; 0.8 |
+
+| A write in run 2 at a third of the size, mean ms | Typical | The slowest 1% | The limit |
+| --- | --- | --- | --- |
+| Client to entry, and the handler | 6.6 | 50 | 2.7 |
+| To the owner and back | 5.2 | 88 | 1.7 |
+| Objects: queued and running | 5.7 | 20 | 1.0 |
+| To the scribe and back, and other waits at the gate | 6.9 | 85 | |
+| Puts, with their checks | 30.8 | 116 | 7.7 |
+| **In all** | **55.5** | **360** | **13.1** |
+
+What stands in the way:
+
+1. **Joins.** We sized the fleet by 4 ms for a join, from one machine. Here the nodes were full at 256 joins a second each, beside two fifths of the requests. On two nodes that we looked at, about a core of the 2.7 was the tunnels' and the virtual machine's.
+2. **A poll needs the slowest of 32 blocks.** The example counts them all for each answer, and allows no stale one. When blocks queue behind writes, every poll in the region waits for that count, and passes its client's 2 s. The typical read spent 871 ms waiting at its entry.
+3. **A full region goes on splitting.** After the step in run 2 the leader moved about 450 shards in 80 s, and 306,000 sockets were closed with 1012. We infer that rooms were moved again while their sockets were returning. Each closed socket is another join. The leader doesn't know what a room costs to move.
+4. **The tail with idle cores.** At a third of the size, the slowest writes waited between nodes and for the store. We guess that they met an update's 11,000 packets in a node's one tunnel, and did not check it.
+
+A wrong guess: three nodes on loopback had met every target at a tenth of the size, and we expected thirty to do the same.

@@ -32,3 +32,8 @@ A MinIO with `MINIO_FS_OSYNC=off` written out is taken at its word, so no option
 | Accept it with a lifecycle rule | A rule acts after a day, which is 17 million slots for a busy node. It is accepted on Amazon, as the manual always has |
 
 None of this makes a cluster that already runs on such a store safe or cheap.
+
+## A check that failed open
+
+On a starved machine, a node once started on a versioned bucket with no word. One of the check's three requests had failed, which we infer from its giving no warning of any kind, and a check with no answer finds no hazard. It now has four tries.
+A store that fails all four, and still passes the probe of its conditions, is used unchecked.

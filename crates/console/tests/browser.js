@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { inConsole } from "./open.js";
 
-await inConsole(async ({ page, see, shoot, signIn, settings: { token, victim, markup } }) => {
+await inConsole(async ({ page, see, shoot, signIn, cause, settings: { token, victim, markup } }) => {
   /** Whether some shard is drawn in this colour. */
   const mapHas = (colour) =>
     [...document.querySelectorAll("canvas")].some((canvas) => {
@@ -39,7 +39,7 @@ await inConsole(async ({ page, see, shoot, signIn, settings: { token, victim, ma
   }
   await shoot("calm");
 
-  process.kill(victim.pid, "SIGKILL");
+  await cause("lose the victim");
   await page.waitForFunction(mapHas, AMBER, { polling: 100 });
   await shoot("failing");
   await see("#events", `${victim.name} has stopped renewing its lease`);

@@ -14,9 +14,11 @@ use serde::Deserialize;
 use url::{Host, Url};
 
 use super::{S3Store, Service};
-use crate::{Store, first_answer};
+use crate::{Backoff, Store, first_answer};
 
 const SYNC_SETTING: &str = "MINIO_FS_OSYNC";
+/// A request that fails must not hide a hazard.
+const TRIES: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Hazard {
@@ -151,21 +153,35 @@ impl S3Store {
     /// That takes no further permission, and also shows versioning that is only suspended.
     async fn ask_for_a_deleted_file(&self, env: &Env) -> Option<Response<Bytes>> {
         let key = (!self.is_express).then(|| format!("probes/{:016x}", env.random()))?;
-        first_answer(env, 0, || self.put(&key, Bytes::new())).await.ok()?;
-        first_answer(env, 0, || self.delete(vec![key.clone()])).await.ok()?;
-        self.inspector.get(env, self.inspector.url_of(&key)?.as_str()).await
+        let attempt = || async {
+            first_answer(env, 0, || self.put(&key, Bytes::new())).await.ok()?;
+            first_answer(env, 0, || self.delete(vec![key.clone()])).await.ok()?;
+            // A late copy of the put may have brought the file back.
+            let answer = self.inspector.get(env, self.inspector.url_of(&key)?.as_str()).await;
+            answer.filter(|it| it.status().is_client_error())
+        };
+        let mut backoff = Backoff::default();
+        for _ in 1..TRIES {
+            match attempt().await {
+                None => backoff.wait(env).await,
+                answer => return answer,
+            }
+        }
+        attempt().await
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
     use object_store::client::{HttpError, HttpRequest, HttpResponse, HttpService};
 
     use super::*;
 
-    /// Answers inside the process, as a MinIO with this environment, or one that hides it.
+    /// Answers inside the process, as a MinIO with this environment, or one that hides it. Its first get fails.
     #[derive(Debug)]
-    struct Minio(Option<&'static str>);
+    struct Minio(Option<&'static str>, AtomicBool);
 
     #[async_trait::async_trait]
     impl HttpService for Minio {
@@ -175,10 +191,12 @@ mod tests {
                     (200, format!(r#"{{"servers":[{{"minio_env_vars":{{{variables}}}}}]}}"#))
                 }
                 ("GET", "/minio/admin/v3/info", None) => (403, String::new()),
+                ("GET", ..) if !self.1.swap(true, Relaxed) => (503, String::new()),
                 ("GET", ..) => (404, String::new()),
                 _ => (200, "<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>".into()),
             };
-            let head = Response::builder().status(status).header(SERVER, "MinIO").header("etag", "1");
+            let server = if status == 503 { "proxy" } else { "MinIO" };
+            let head = Response::builder().status(status).header(SERVER, server).header("etag", "1");
             Ok(head.body(body.into()).unwrap())
         }
     }
@@ -197,7 +215,8 @@ mod tests {
             let keys = |name: &str| {
                 ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"].contains(&name).then(|| "k".into())
             };
-            let store = S3Store::new(&url, &keys, Some(HttpClient::new(Minio(variables)))).unwrap();
+            let store =
+                S3Store::new(&url, &keys, Some(HttpClient::new(Minio(variables, false.into())))).unwrap();
             assert_eq!(store.hazards(&Env::system()).await, Vec::from_iter(hazard), "{host}, {variables:?}");
         }
     }

@@ -190,10 +190,9 @@ async fn the_console_shows_a_failover() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
-    let settings =
-        json!({ "victim": { "name": format!("node{owner}"), "pid": victim.pid }, "markup": markup });
+    let settings = json!({ "victim": { "name": format!("node{owner}") }, "markup": markup });
     tokio::select! {
-        () = console::browse("browser.js", &trial.fleet, watcher, settings, async |_| {}) => {}
+        () = console::browse("browser.js", &trial.fleet, watcher, settings, async |_| victim.kill()) => {}
         () = chatter => {}
     }
 }
