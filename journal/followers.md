@@ -58,7 +58,7 @@ Two more departures from the study:
 
 ## What is left open
 
-A disk that goes back by less than a second looks sound, since no segment has noted more. A confirmed write is then lost in silence if its owner is dead, its other copy stays away for over 5 s, and the third follower never got it.
+A disk that goes back no further than its owner's last saved segment, which is under 2 s on a healthy store, looks sound. A confirmed write is then lost in silence if its owner is dead, its other copy stays away for over 5 s, and the third follower never got it.
 Asking for all three whenever one vote is from a disk would close that. But then a loss of power with one dead disk would block objects until an operator acted, and that is the likelier event.
 
 There are no zones. The study's figures for a region of 100: 3, 10 or 33 random nodes lost with their disks block 0.002, 0.2 or 8 nodes' shards.
@@ -85,3 +85,40 @@ An empty disk that votes is the same variant as silence. Reopening a stream afte
 
 - `follower-answers-early` was not caught in 24 losses of power at random moments. The scene now cuts the power just as a write is confirmed.
 - The first test on real processes never got its writes back. The journal's folder was named by the store's address, as the node's note is, and the restarted node reached the store by another. It is now named by the cluster alone. The simulation has no folders.
+
+Of 2,400 seeds of `followers-among-faults`, one never got a leader again. Its only coordinator was paused as it started, across two swaps of the store, and no follower had a part. That is open.
+150 seeds of the run with wound-back control files passed with followers turned on by hand. [Real losses of power](followers-and-power.md) lost nothing.
+With every disk gone, `verify` named the cause, and `accept-loss` worked after 72 s. It served 180 of 186 confirmed writes.
+
+A model tester of followers then found three faults, each in a bound that we had stated and not enforced:
+
+| Find | Our wrong guess | Mend |
+| --- | --- | --- |
+| **A snapshot that was 3.2 s old voted, and 3 confirmed writes were lost in silence** | That a segment notes each journal every second. A quiet owner cut none, and kept its roster for 5 s | An owner with followers sends empty batches. The scene now has quiet owners, and `quiet-owner-notes-nothing` |
+| On a narrow link, losing all disks cost 13 s of writes, and not 5 | That a late segment counts as failing. It doesn't while its bytes move | The bound goes by the age of the oldest unsaved segment. Only the tester's rig shows this, since the simulation has no bandwidth |
+| On two machines of three nodes, an owner took two followers on its own machine | That one candidate from each other host was enough | Other hosts take turns, and the owner's gives one at most |
+
+We ran the five tests on real processes twelve times, three at once on four cores of a machine at load 70 to 130, as debug builds. Four of the 60 failed, all with clients refused as overloaded for over 20 s and none with a wrong answer.
+One of those was after followers had been turned off again. The suite gives each of them eight cores.
+
+## Both designs
+
+One release build, from before those three mends, with and without `--followers`. The two clusters ran at the same time on 12 cores each of an idle machine of 32 AMD EPYC cores, and changed sides between runs.
+S3's delays are a mock's: Standard puts in 26/100 ms and gets in 15/60, and Express in 6/12 and 4/8. No MinIO synced. Twelve nodes had 96 shops, and scribes by default. No answer was wrong.
+[Benchmarks](../docs/internals/benchmarks.md#followers) has every run's latency. Beside those:
+
+| | Default | Followers |
+| --- | --- | --- |
+| A save's mean on Standard, Express and erasure, in calm runs | 41, 13, and 25 to 56 ms | 1.5 to 3.2 ms on all |
+| Cores of the nodes' own processes: twelve on Standard | 2.37, 2.43 | 2.61, 2.71 |
+| The same: the whole shop on three | 0.92, 0.92, 1.35 | 1.39, 1.41, 2.06 |
+| The erasure-coded MinIO's cores | 1.8 to 2.2 | 0.3 to 0.4 |
+| Write p50/p99 on a store with no delay, three nodes | 6.7/13 | 7.8/14 |
+
+- **The target was write p99 within 100 ms for the whole shop at 1,500 a second on Standard. Two runs met it, at 26 and 31 ms, and one missed, at 110.** We did not trace that run. With three nodes both followers must answer, so a stall of either costs a wait and a put, and the study's 130 ms for two of two is of that kind.
+- Followers also meet 100 ms on the erasure-coded MinIO at 900 a second, which the default misses.
+- In the first round the host held the machine's cores back for 20 s in all. Twelve nodes on Standard then had a p99 of 1.3 s with followers, and by default were overloaded, with 874 requests given up.
+- The disk synced in 0.18 ms, and there was no network. So these are the least that followers can cost. The study puts 5 ms syncs at 28/58 ms. Neither a slow disk nor a fleet was measured.
+- A simulated failover takes 4.0 s, and 6.4 s when two of three nodes go.
+
+Followers win on every store that has a delay, and lose a millisecond on one that has none. They stay off, for the promises.

@@ -1,6 +1,6 @@
 //! Which nodes an owner asks to follow it, and this node's part as a follower.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use leasehold_control::{Node, Standing, state::Map};
@@ -12,18 +12,32 @@ use super::{Shared, scribes::neighbours};
 /// Three, and those that stand in for them.
 const CANDIDATES: usize = 6;
 
-/// The next nodes after the owner, in a ring, so that each follows about three. Those on machines of their own come first.
+/// The next nodes after the owner, in a ring, so that each follows about three.
 pub(super) fn followers_for(map: &Map, owner: &Node) -> Vec<(Incarnation, Address)> {
     let is_willing = |node: &&Arc<Node>| {
         node.follows && node.standing == Standing::Serving && node.address != owner.address
     };
-    let mut nodes = Vec::from_iter(neighbours(map, owner).filter(is_willing));
-    nodes.sort_by_key(|node| (node.incarnation < owner.incarnation, node.incarnation));
-    let mut hosts = BTreeSet::from([host(&owner.address)]);
-    let (apart, together): (Vec<_>, Vec<_>) =
-        nodes.into_iter().partition(|it| hosts.insert(host(&it.address)));
-    let candidates = apart.into_iter().chain(together).take(CANDIDATES);
-    candidates.map(|node| (node.incarnation, node.address.clone())).collect()
+    let willing = neighbours(map, owner).filter(is_willing);
+    let mut ring = Vec::from_iter(willing.map(|node| (node.incarnation, node.address.clone())));
+    ring.sort_by_key(|(node, _)| (*node < owner.incarnation, *node));
+    spread_over_hosts(ring, &owner.address)
+}
+
+/// Other hosts take turns. The owner's own comes last and gives only one, since two there could confirm a write that
+/// one machine then takes with it. A cluster on a single host has no such choice.
+fn spread_over_hosts<T>(ring: Vec<(T, Address)>, owner: &Address) -> Vec<(T, Address)> {
+    let (mut earlier, mut ranked) = (BTreeMap::<String, usize>::new(), Vec::new());
+    let is_one_host = ring.iter().all(|(_, address)| host(address) == host(owner));
+    for (node, address) in ring {
+        let count = earlier.entry(host(&address).to_owned()).or_default();
+        let is_beside = host(&address) == host(owner);
+        if !is_beside || *count == 0 || is_one_host {
+            ranked.push(((is_beside, *count), (node, address)));
+        }
+        *count += 1;
+    }
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, candidate)| candidate).take(CANDIDATES).collect()
 }
 
 fn host(address: &Address) -> &str {
@@ -48,5 +62,22 @@ impl Shared {
     pub(super) async fn answer_as_follower(&self, message: Bytes) -> Option<Bytes> {
         let present = self.view.borrow().local.as_ref()?.0;
         self.follower.as_ref().filter(|_| self.config.follows)?.follow(present, message).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_follower_at_most_shares_its_owners_host_unless_there_is_no_other() {
+        let hosts = |ring: &str| {
+            let ring =
+                ring.char_indices().map(|(port, host)| (host, Address::from(&*format!("{host}:{port}"))));
+            String::from_iter(
+                spread_over_hosts(ring.collect(), &"a:99".into()).into_iter().map(|(host, _)| host),
+            )
+        };
+        assert_eq!(["aabbb", "aab", "abbcc", "aaa"].map(hosts), ["bbba", "ba", "bcbca", "aaa"]);
     }
 }

@@ -47,8 +47,8 @@ pub const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// How long the last follower is waited for, if another's vote comes from its disk. With the lease and the fold, it fits
 /// the 15 s for which objects may stall.
 pub const LAST_VOTE_PATIENCE: Duration = Duration::from_secs(5);
-/// Followers confirm nothing more once a segment has been failing for this long, which bounds what only disks hold.
-pub const FAILING_BEHIND_FOLLOWERS: Duration = Duration::from_secs(4);
+/// Followers confirm nothing more once a segment has been on its way for this long, which bounds what only disks hold.
+pub const UNSAVED_BEHIND_FOLLOWERS: Duration = Duration::from_secs(4);
 
 // Alarms
 

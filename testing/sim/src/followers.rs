@@ -123,8 +123,14 @@ pub async fn spoil_disks(cluster: &Arc<Cluster>, clients: &Clients) {
     let (owner, followers) = draw(cluster, dice).await;
     let disks = Vec::from_iter(followers.iter().map(|follower| cluster.disk_of(*follower)));
     let copy = || Vec::from_iter(disks.iter().map(|disk| disk.lock().clone()));
+    let is_quiet = dice.per_mille(400);
+    if is_quiet {
+        clients.rest(Duration::from_secs(5));
+        sim.sleep(Duration::from_millis(1500)).await;
+    }
     let old = copy();
-    sim.sleep(dice.millis(2500..4000)).await;
+    sim.sleep(dice.millis(2500..if is_quiet { 3000 } else { 4000 })).await;
+    cluster.call(owner, 0, Call::Append(u64::MAX)).await;
     followers.iter().chain([&owner]).for_each(|node| sim.kill(*node));
     let true_ones = copy();
     let spoiling = dice.within(0..3);

@@ -55,7 +55,7 @@ pub use swaps::StandIn;
 pub use wound_back::run_wound_back;
 
 /// The broken variants that the simulation must catch, with what each gets wrong.
-pub const FLAWS: [(&str, &str); 74] = [
+pub const FLAWS: [(&str, &str); 75] = [
     ("no-seal", "a dead node's log is read without being sealed"),
     ("plain-puts", "slots are put without a condition"),
     ("412-as-success", "a refused put is taken for an earlier attempt of one's own"),
@@ -129,6 +129,10 @@ pub const FLAWS: [(&str, &str); 74] = [
     ("silent-follower-is-empty", "a follower that makes no deposit is taken to have had nothing"),
     ("old-disk-votes", "a deposit counts though it ends before what the roster noted"),
     ("damaged-journal-votes", "a deposit counts though entries are missing from its journal"),
+    (
+        "quiet-owner-notes-nothing",
+        "a disk from any time since the owner's last write passes for the true one",
+    ),
     ("last-vote-unawaited", "deposits from disks are believed at once, without the last follower's"),
     ("early-format", "the cluster's format rises while a node can't read it"),
     ("no-look", "whatever answers at a bucket's address is believed"),

@@ -91,7 +91,9 @@ impl Scene {
             "one-follower-confirms" | "one-vote-too-few" | "silent-follower-is-empty" | "stream-dropped" => {
                 Some(Self::BestCopyLate)
             }
-            "old-disk-votes" | "damaged-journal-votes" => Some(Self::SpoiledDisks),
+            "old-disk-votes" | "damaged-journal-votes" | "quiet-owner-notes-nothing" => {
+                Some(Self::SpoiledDisks)
+            }
             "last-vote-unawaited" => Some(Self::DiskBarelyOld),
             "ended-stream-answers" => Some(Self::OnlyFollowersLeft),
             "heir-owes-nothing" | "bookmark-in-tail" => Some(Self::History),

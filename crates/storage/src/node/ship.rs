@@ -7,6 +7,7 @@
 //! them, and the own log takes about a second's batches at a time.
 
 use std::{
+    collections::VecDeque,
     mem,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -29,7 +30,7 @@ use super::{
 };
 use crate::{
     format::{Framed, Record, Segment, Touched},
-    times::{EMPTY_GAP, FAILING_BEHIND_FOLLOWERS, FALLBACK_GAP, UNLOGGED_FOR, UNWANTED_FOR},
+    times::{EMPTY_GAP, FALLBACK_GAP, UNLOGGED_FOR, UNSAVED_BEHIND_FOLLOWERS, UNWANTED_FOR},
 };
 
 /// A larger batch is encoded away from other tasks.
@@ -66,6 +67,8 @@ struct Shipper {
     /// What the last segment touched, and when it was sent.
     previous: Vec<Touched>,
     last_cut: Tick,
+    /// The segments that name followers and may be unsaved, and when each was sent.
+    followed: VecDeque<(Slot, Tick)>,
 }
 
 pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: UnboundedSender<Errand>) {
@@ -73,9 +76,18 @@ pub async fn ship(node: Arc<StorageNode>, sent: UnboundedSender<Sent>, errands: 
     let mut budget = Budget::new(options);
     let (cuts, to_follow) = unbounded_channel();
     node.spawn(follow_log(node.clone(), to_follow));
-    let (roster, old_roster, unlogged, previous, last_cut, mut last_sent) = Default::default();
-    let mut shipper =
-        Shipper { node: node.clone(), errands, cuts, roster, old_roster, unlogged, previous, last_cut };
+    let (roster, old_roster, unlogged, previous, last_cut, followed, mut last_sent) = Default::default();
+    let mut shipper = Shipper {
+        node: node.clone(),
+        errands,
+        cuts,
+        roster,
+        old_roster,
+        unlogged,
+        previous,
+        last_cut,
+        followed,
+    };
     loop {
         let is_alone = shipper.roster.is_empty();
         let Ok(()) = (if is_alone { writer.unhindered().await } else { writer.room().await }) else { return };
@@ -120,11 +132,12 @@ impl Shipper {
     }
 
     /// A slot that must be saved before followers are sent any more.
-    fn slot_far_behind(&self) -> Option<Slot> {
-        (self.saver() == Saver::Follower).then_some(())?;
-        let progress = *self.node.writer.progress().borrow();
-        (self.node.env.now() - progress.failing_since? >= FAILING_BEHIND_FOLLOWERS)
-            .then_some(progress.saved_through)
+    fn slot_far_behind(&mut self) -> Option<Slot> {
+        let saved_through =
+            self.followed.front().map(|_| self.node.writer.progress().borrow().saved_through)?;
+        self.followed.retain(|(slot, _)| *slot >= saved_through);
+        let (slot, cut_at) = *self.followed.front()?;
+        (self.node.env.now() - cut_at >= UNSAVED_BEHIND_FOLLOWERS).then_some(slot)
     }
 
     fn cut_due(&self) -> Option<Tick> {
@@ -203,6 +216,9 @@ impl Shipper {
         touched.sort();
         touched.dedup();
         (self.previous, self.last_cut) = (touched, self.node.env.now());
+        if self.saver() == Saver::Follower {
+            self.followed.push_back((slot, self.last_cut));
+        }
         self.node.outbox.note_cut(last.next());
         drop(self.cuts.send(Cut { slot, next_batch: last.next(), is_needed }));
         slot

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use leasehold_model::{Address, Incarnation, Slot, Tick, Transport};
+use leasehold_model::{Address, Incarnation, Slot, Tick, Transport, flaw};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -154,6 +154,7 @@ pub async fn keep(node: Arc<StorageNode>, errands: mpsc::UnboundedSender<Errand>
         }
         if node.env.now() >= next_note {
             keeper.send_notes(&errands);
+            keeper.age_journals();
             next_note = node.env.now() + ROSTER_LOOK_EVERY;
         }
         drop(node.env.timeout(ROSTER_LOOK_EVERY, node.scribes.changed.notified()).await);
@@ -244,6 +245,16 @@ impl Keeper {
         let keys = Vec::from_iter(keys.filter(|key| FileId::parse_key(key).is_some_and(is_unused)));
         if !keys.is_empty() {
             drop(node.env.timeout(limit, node.bucket.delete(keys)).await);
+        }
+    }
+
+    /// A follower's disk is known to be old only by an entry that it lacks and a segment notes. So even a quiet owner
+    /// sends batches, or any copy from its quiet time would pass for the true disk.
+    fn age_journals(&self) {
+        if self.logs.iter().any(|shared| shared.saver == Saver::Follower)
+            && !flaw("quiet-owner-notes-nothing")
+        {
+            self.node.outbox.fresh_slot();
         }
     }
 

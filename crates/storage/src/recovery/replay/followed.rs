@@ -28,7 +28,7 @@ const TAIL: &str = "tail";
 #[derive(Clone, Copy, PartialEq)]
 enum Votes {
     TooFew,
-    /// A disk that is under a second old looks sound, and then only a missing deposit may have the last batches.
+    /// A disk that is no older than the owner's last segment looks sound, and then only a missing deposit may have the last batches.
     Enough,
     /// No other deposit could have a confirmed batch that these lack.
     Conclusive,
