@@ -203,3 +203,13 @@ Another model read the tests that changed after this run. It found the crowds' c
 It took 2,135 s at 905c3460, on a machine with little else: 9 minutes for the first stage's 2,017 tests, and 20 for the 199 timed ones, which all passed. That is 4 minutes longer than 6313473's suite.
 One test failed, for [a bug in the product](bugs/empty-process-ends-anothers-work.md) that the first run had missed by chance. No whole run has been made since its fix.
 Two timed results were over 80% of their limits: `nothing_reaches_it` at 86%, and `layouts::an_owner_dies_with_unsaved_commits` at 85%.
+
+## Later runs
+
+| Commit | Failures | Cause |
+| --- | --- | --- |
+| 37d2e7cc, on a quiet machine | 1 of 2,352 | The product: [a count of the disk that overlapped a sort's end](bugs/tenant-fills-a-disk.md#a-count-that-overlaps-a-sorts-end). It failed 1 run of 60 |
+| e403359e, the ordinary tests at a load average near 100 | 1 of 1,959 | The product: [a crowd's window grew during a cold start](work-behind-answers.md#a-cold-start) |
+| 40c04df3, the first stage at that load | 5 of 2,258 | Three unit tests that had been committed without being run. A console test that a crash's quick failover outran, and which now loses the whole machine. And the product: [a check that failed open](unfit-stores.md#a-check-that-failed-open) |
+
+So each of the three failures that came by chance was a real race, and running the ordinary tests on a starved machine is a cheap way to find them. Timed tests on starved cores only show that they were starved.
