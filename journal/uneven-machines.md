@@ -15,6 +15,8 @@ A second fleet, of 14 nodes, asks what an opening's crowd waits for after its sp
 
 A third, of 24 again, asks whether the changes below hold on machines that they were not tuned on, in three runs of each build in turn, and whether a node should lag in a slow region too.
 
+Last, one idle machine of 32 cores asks whether twelve nodes now keep write p99 within 100 ms while a thread takes 70% of two of them.
+
 ## The runs
 
 Nodes had 4 cores, 6 tenants and 100 shops each, drawn by Zipf 0.99. One MinIO held the logs in memory, and there were three clients. A round trip is 2 ms, through tunnels on the machines' own cores.
@@ -134,6 +136,21 @@ The new build's last run, at 500:
 | **In all** | **54** | **272** | **13.5** |
 
 The mean node computed for 2.6 cores, lost 0.2 and had 1.2 idle. Slower machines had 55% of the slowest writes' time.
+
+## Twelve nodes on one machine
+
+This is [the controller's rig](the-controller.md#twelve-real-nodes): two spells of 35 s, each with 70% of two nodes' cores taken. Cells are write p99 in ms, and each row is one run.
+
+| Machine | Build | Its host took, s | Calm | First spell: 5 s; the next 30 | Second spell | Gave up |
+| --- | --- | --- | --- | --- | --- | --- |
+| One | 2a06379a, with the changes | 226 | 352 | Over 1% gave up | The same | 17,640 |
+| | | 164 | 324 | The same | The same | 17,807 |
+| | | 15 | 61 | 1,819; 348 | Over 1% gave up | 5,263 |
+| Another | 37d2e7cc | 50 | 63 | 2,064; 41 | 3,604; 389 | 0 |
+| | 2a06379a | 42 | 26 | 348; 49 | 647; 105 | 0 |
+
+In the one pair the new build is better but for one cell, and still misses 100 ms. **On the first machine it collapsed three times, and we don't know why.** No other build ran there, so shedding in steps may be the cause.
+In the third of those runs a step came only every 6 to 8 s, and nodes that nobody robbed were shedding too.
 
 ## What stands in the way
 
