@@ -50,3 +50,23 @@ Cells are % of the CPU without it, in two rounds. Each of these had its own copy
 
 That is a second path through hand-overs, and there was no time to add it to their simulation first. The gain also shrinks where it is wanted most:
 a split shop's carts are seldom in their seat map's process. Whoever builds it should expect about 5% on three nodes, and start with the first two rows.
+
+## The result: both aims are missed, and the peak may have fallen
+
+[The benchmarks](../docs/internals/benchmarks.md#many-tenants) have 455ecbb0 beside 6313473. A request costs about the same, and the median peak is 0.83 times as high. These are the climbs' write p99, in ms.
+
+| Requests a second | 6313473 | 455ecbb0 |
+| --- | --- | --- |
+| 3,300 | 46; 42; 37 | 25; 27; 217 |
+| 4,600 | 47; 51; 70 | 57; 47; 225 |
+| 4,876 | 53; 54; 227 | 64; 143; 328 |
+| 5,169 | 89; 70; 315 | 664; 463; not run |
+| 5,479 | 67; 74; not run | |
+| 5,807 | 116; 88; not run | |
+
+In the third run of 455ecbb0 the cores waited 11.6 s for their host, against 1.3 s at most in the others. The 3 to 4% that [quiet processes](quiet-processes.md) save in this shape doesn't show here, among all the other changes.
+
+**Why the tail breaks two steps sooner was not found,** nor why a node's death after the climb stalls objects for 7.8 to 9.7 s, against 5.8 to 6.3. CPU at the first rate doesn't explain either.
+My guess is that nodes near their peak count as delayed, so that shards and handlers move and start cold processes. Count moves and starts in each step first. The quiet processes' changes were not tried apart at the peak.
+
+1,660 µs is 22% below this build. Native calls would give 5 or 6, and [a guided build](the-nodes-share.md#a-profile-guided-build) about 5. I know no source for the rest that leaves functions unchanged and handlers apart from their objects.
