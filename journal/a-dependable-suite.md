@@ -211,5 +211,6 @@ Two timed results were over 80% of their limits: `nothing_reaches_it` at 86%, an
 | 37d2e7cc, on a quiet machine | 1 of 2,352 | The product: [a count of the disk that overlapped a sort's end](bugs/tenant-fills-a-disk.md#a-count-that-overlaps-a-sorts-end). It failed 1 run of 60 |
 | e403359e, the ordinary tests at a load average near 100 | 1 of 1,959 | The product: [a crowd's window grew during a cold start](work-behind-answers.md#a-cold-start) |
 | 40c04df3, the first stage at that load | 5 of 2,258 | Three unit tests that had been committed without being run. A console test that a crash's quick failover outran, and which now loses the whole machine. And the product: [a check that failed open](unfit-stores.md#a-check-that-failed-open) |
+| The same, the timed stage | 4 of 210 | All four began beside builds, at a load average of 70. With the same program on idle cores, each passed once. Nothing was changed |
 
 So each of the three failures that came by chance was a real race, and running the ordinary tests on a starved machine is a cheap way to find them. Timed tests on starved cores only show that they were starved.
