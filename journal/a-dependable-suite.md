@@ -214,3 +214,20 @@ Two timed results were over 80% of their limits: `nothing_reaches_it` at 86%, an
 | The same, the timed stage | 4 of 210 | All four began beside builds, at a load average of 70. With the same program on idle cores, each passed once. Nothing was changed |
 
 So each of the three failures that came by chance was a real race, and running the ordinary tests on a starved machine is a cheap way to find them. Timed tests on starved cores only show that they were starved.
+
+## A reading of the later changes
+
+These are the verdicts of a model reader who wrote none of it, on the fault tests that changed between 081535b5 and 4d06d312. It read the changes and the code that they test, and ran nothing.
+None hides a loss or a wrong answer that it could find. Six ask less than they could.
+
+| Test | Change | Verdict, and why | The stricter form |
+| --- | --- | --- | --- |
+| `lost_puts` | The leader can't read the owner's log until the expiry | **Weaker than needed.** Two cases lose their puts after a preparation has read them, so serving was right and they had to change. But the stall is in `start`, so the third has it too, and that was the only one in which a preparation met a loss. By reading, that path is sound: the seal goes by the latest reports | Stall only in those two. Play the first again with no stall, and want the object served with its write |
+| `SharedLogsSealed` | The cut comes 0 to 1.4 s after the death, not 2 to 3.4 | **As strict.** The shared logs are now sealed 2 s sooner, so the window lies where it did. The search fails unless `any-log-counts` is caught, and the sound code must pass 32 seeds | |
+| An older copy of a log bucket that the shards have left | It first waits until a restore's packs are swept | **Weaker than needed.** The assertions are the same, and a copy that leads to swept files can't be read. But nothing now takes such a copy, and the manual still said that an older copy's state stays. It now names the exception | Take one copy before the wait too, and want at least the backup's state from it |
+| The console in a browser | It loses the whole machine, where it killed one process | **As strict.** The old kill also left the lease to run out, so the page sees the same fault, and every assertion stands. What the page shows after a proved death is not tested | |
+| `faults::regions` | Before the next cut it waits until no straggler is left | **Weaker.** The next cut used to come 3 s after the shards were home, and had to disturb no other region. Now that takes as long as objects linger, up to 90 s for each node, and the time is only printed. The known issues admit the dependence | `is_within(home.elapsed(), 10 s)`, since 1 to 4 were seen. Keep the old order as an expected failure |
+| A slow owner, in the simulation | 2.5 s for 2, and one at 18 ms must stay | **Weaker than it says.** The clock now starts after 10 s at 18 ms, and not from a prompt owner at 2, so whatever the leader remembers of that counts in its favour | Time the rise from 2 ms in a run of its own |
+| Two machines that lose 70% | Empty in 60 s, not in 2 to 6 | **Weaker, as the policy is.** The first step is bounded on both sides, which is new. But nothing bounds the late requests between the 5th second and the 60th, which is the policy's price | Assert a limit on the outcome of `run(55)` |
+| A slow machine whose takers rest | It has begun in 8 s, where it was empty in 4 or 5 | **Weaker than needed.** The takers now rest throughout, which is stricter. But the limit went from 5 or 6 s to 8 after it failed, in a model that has no noise and needs 6, and nothing says that the machine ever empties | `6 + moves.take`, and empty after 60 s |
+| By delay against by CPU alone | 0.95 for 0.9, and 75 moves for 150 | **As strict in effect.** The yardstick halved, so the late requests that it allows fell by nearly half, and so did the moves. It would not notice if both got worse together | |
