@@ -11,6 +11,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [What a segment holds, and when it is sent](batching-and-differences.md)
 - [What a node keeps in the bucket](storage-layout.md)
 - [Absence is never evidence](absence.md)
+- [What allows each deletion, and each empty object](what-allows-a-deletion.md)
 - [Fewer puts: a writer that adapts, and scribes](scribes.md)
 - [A save in one round trip](one-round-trip.md)
 - [Followers: confirming on disks](followers.md), and [under real losses of power](followers-and-power.md)
@@ -33,7 +34,6 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A backup is put back while what was lost is still barred](putting-back.md)
 - [Going back in time](history.md)
 - [What came of the leads on the operator's tools](leads-on-the-tools.md)
-- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [One format number for the cluster](cluster-format.md)
 - [Rotating the cluster's secret](rotating-the-secret.md)
 
@@ -153,10 +153,12 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Listing objects, importing keys, and a node that is starting](listing-and-importing.md)
 - [Trying to break access, pacing, trust, certificates and history](testing-new-mechanisms.md)
 - [A manual for tasks](the-manual.md)
+- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 
 ## Speed
 
 - [Benchmarking against the peer](benchmarking.md)
+- [Figures of 0.3.0 to 0.5.0](earlier-figures.md)
 - [Where the time goes: the main job's tables](where-the-time-goes.md)
 - [Timers in the product](timers.md)
 - [The baseline for speed work](baseline.md)
@@ -184,6 +186,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [A thousand nodes, and the way past them](a-thousand-nodes.md)
 - [Three regions of 100 machines](three-regions.md)
 - [The table at full size](the-full-size-table.md)
+- [Old and new on one fleet](old-and-new-on-one-fleet.md)
 
 ## Testing
 

@@ -39,7 +39,7 @@ It would also hide a real sale. Leaving full nodes out of the region's room gave
 
 ## Measured
 
-[The benchmarks](../docs/internals/benchmarks.md#a-sale-opens) have the openings of c1ebf81. In three kills one buyer gave up. In the three traced above, 426, 1 and none did, so no gain is shown.
+[The benchmarks](earlier-figures.md#a-sale-opens) have the openings of c1ebf81. In three kills one buyer gave up. In the three traced above, 426, 1 and none did, so no gain is shown.
 The first hand-over on one core took 1.3 to 2.4 s without a kill in it.
 
 That machine's writes were slow with no sale open. In the traces, on a third machine, the store's cores were often 80 to 90% busy, so we suspect the store. But there too the other tenants' p99

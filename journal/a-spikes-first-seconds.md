@@ -36,7 +36,7 @@ CPU a request did not fall with huge pages. We take it that a cold cluster at th
 Those runs' logs do show that without the laps the first move had one taker in three runs of three.
 
 **The gain did not hold up.** With admission rewritten meanwhile, and alone on a machine, 8eca117 failed 0, 22,118 and 9,097 attempts at 3,160, 3,340 and 3,600 a second, all in the first 8 s.
-So e93bf28's "a tenth as often" is true only of the table above. [The benchmarks](../docs/internals/benchmarks.md#one-hot-tenant) have those runs. Their script kept only the CPU of `hot` and `hello`, by a mistake in a pattern.
+So e93bf28's "a tenth as often" is true only of the table above. [The benchmarks](earlier-figures.md#one-hot-tenant) have those runs. Their script kept only the CPU of `hot` and `hello`, by a mistake in a pattern.
 Two of `hot`'s three runs cost 856 and 906 µs a write, against 588–648 on an earlier build. We did not find out why.
 
 ## Huge heaps were taken out

@@ -9,7 +9,7 @@ All runs were on otherwise idle virtual machines with 32 AMD EPYC cores, and eve
 
 ## Two sets of climbs
 
-[The benchmarks](../docs/internals/benchmarks.md#many-tenants) have the method and the later set. In this one the steps began at 5,843 and 3,868 requests a second, and the node died at 3,300.
+[The benchmarks](earlier-figures.md#many-tenants) have the method and the later set. In this one the steps began at 5,843 and 3,868 requests a second, and the node died at 3,300.
 
 | | 04009f6, guided | Release 0.3.0 | Ratio of medians |
 | --- | --- | --- | --- |
@@ -73,7 +73,7 @@ It is an upper bound: without the offer, a request that is sent to a silent node
 ## Calls and services on a busy host
 
 Cells are operations a second on three nodes of 2 cores: the median and range of three runs, on a machine whose host was taking CPU away. Stock workerd ran its cluster mode, or one plain process for service bindings.
-Three rows show fb0c979 slower than 0.3.0. [On an idle host](../docs/internals/benchmarks.md#calls-and-services), 47a2a1a has the higher median in each.
+Three rows show fb0c979 slower than 0.3.0. [On an idle host](earlier-figures.md#calls-and-services), 47a2a1a has the higher median in each.
 
 | Operation | 0.3.0 | fb0c979 | Stock workerd | Share of stock's rate |
 | --- | --- | --- | --- | --- |

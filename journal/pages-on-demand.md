@@ -4,7 +4,7 @@
 
 An object was restored whole before its first call, through 4 reads of 1 MiB at a time. With 1 GB, a client waited 14–20 s after a
 deploy or a drain, and 17–23 s after a kill. An object may have 10 GiB. The targets were 1 s for a planned move, and for a kill 6 s
-with 1 GB and 15 s with 10 GiB. The method is in [the manual](../docs/internals/benchmarks.md#large-objects).
+with 1 GB and 15 s with 10 GiB. The method is in [the manual](earlier-figures.md#large-objects).
 
 ## The roofline
 

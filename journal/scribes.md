@@ -111,7 +111,7 @@ control state, which they refuse, and a wait of ten minutes only keeps them from
 
 ## Results
 
-Release builds, but for the simulation and the tests. The first four rows are from the region benchmark, with 30 nodes on one store, as in [the manual](../docs/internals/benchmarks.md#stores).
+Release builds, but for the simulation and the tests. The first four rows are from the region benchmark, with 30 nodes on one store, as in [the manual](earlier-figures.md#stores).
 
 | Measure | Aim | Measured | Met |
 | --- | --- | --- | --- |

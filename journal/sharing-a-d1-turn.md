@@ -23,7 +23,7 @@ and [that was rejected](sharing-processes.md).
 
 ## Against the aims
 
-[The benchmarks](../docs/internals/benchmarks.md#calls-and-services) have the figures. The machine's cores waited for their host for 4 to 51 s in all in a run of 0.3.0, and 35 to 85 s in a run of the other two, which took nearly twice as long.
+[The benchmarks](earlier-figures.md#calls-and-services) have the figures. The machine's cores waited for their host for 4 to 51 s in all in a run of 0.3.0, and 35 to 85 s in a run of the other two, which took nearly twice as long.
 
 | Share of stock workerd's rate | Aim | Measured |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## The problem
 
 The aims, against 0.3.0, were twice the saved writes (1.6 times at least) and half the CPU (0.65 at most). The node's own process is a third of a request's CPU on three nodes,
-and two fifths on [100 machines](one-region.md). **Both aims were missed:** [the benchmarks](../docs/internals/benchmarks.md#many-tenants) show 1.42 times and 0.70.
+and two fifths on [100 machines](one-region.md). **Both aims were missed:** [the benchmarks](earlier-figures.md#many-tenants) show 1.42 times and 0.70.
 Of all that is tried below, only a profile-guided build was kept.
 
 The first look, on an idle 32-core EPYC virtual machine: one run of `many-tenants --seconds 15` at each rate.
@@ -108,7 +108,7 @@ Requests a second, and write p99 in ms in three runs. Near the limit a step pass
 
 ## An earlier set of runs
 
-These had the [same method](../docs/internals/benchmarks.md#many-tenants) as today's figures, on another machine. Both builds peaked about 6% higher there.
+These had the [same method](earlier-figures.md#many-tenants) as today's figures, on another machine. Both builds peaked about 6% higher there.
 
 | | 34af90e | Release 0.3.0 | Ratio of medians |
 | --- | --- | --- | --- |
