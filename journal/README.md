@@ -35,6 +35,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Going back in time](history.md)
 - [What came of the leads on the operator's tools](leads-on-the-tools.md)
 - [One format number for the cluster](cluster-format.md)
+- [What 0.3.0, 0.4.0 and 0.5.0 changed](what-each-release-changed.md)
 - [Rotating the cluster's secret](rotating-the-secret.md)
 
 ## Leases and failover
