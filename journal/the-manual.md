@@ -22,3 +22,23 @@ That left about 17,500 words, README included.
 - The main commands for moving in, sales and backups were run on `leasehold dev`. The old example of `sale announce` failed, since its date was over a year away. The first example now uses `--in`.
   With both `LEASEHOLD_CLUSTER` and a tenant's variables set, `sale` acts on the tenant `dev`.
 - Not run: the steps for systemd, TLS, regions and recovery, and any export from Cloudflare.
+
+## After moves, routing and saving were rebuilt
+
+Each builder had added their own lines. By 4d06d312 the changelog had 8,700 words, and the known issues were 147 lines under five headings, one of which had 78.
+
+| Check, by a model reader | Found |
+| --- | --- |
+| Every link and anchor, and each flag, command, metric, path and test's name against the source and `--help` | No broken link, and no name that doesn't exist. Two metrics and one journal entry were not listed |
+| The constants of routing, admission, placement and hand-overs against their pages | No number that differed, in a reading and not a test |
+| Sentences about mechanisms that had changed | Six: D1 couldn't straggle, workflows ran objects' version, `observability.traces` had no effect, a slow node shed in 2 s, nothing repeated any call, and a release ran beside only the one before it |
+| Sentences that share most of their runs of three words with one on another page | Objects' limits, sockets that close, cron's cases and the swaps that go unnoticed each stood twice or more |
+
+So the builders had kept the names and numbers right. What went stale was a sentence on *another* feature's page, which no search for a name finds.
+
+| Decision | Why | What lost |
+| --- | --- | --- |
+| Figures of earlier releases are in [one entry](earlier-figures.md) | About half of the benchmarks' page measured builds before 0.5.0, under headings that read as current | Measuring them again. The idle machine's time went to the main job, so calls, services and large objects have no current figure |
+| Earlier releases keep only their steps and breaking changes, and [their fixes](what-each-release-changed.md) are here | Someone who upgrades needs those, from any release | Deleting the fixes, whose costs are written nowhere else |
+| The code's words have a page among the internals | They were over a third of the architecture | Moving each to its crate, as a review proposed. A reader who meets a word doesn't know its crate |
+| Known issues are sorted by topic within each kind of harm | A tenant can now skip the store's, and an operator the sockets' | Dropping the small ones. Each is still true |
