@@ -164,6 +164,8 @@ pub struct HandOver {
     /// How long looks have taken since. It is added to that grace, for in a process with a backlog each step of the work waits as a look does.
     looked_for: Duration,
     looks: u32,
+    /// How many requests its process had answered when the trial began.
+    first_answers: Option<u64>,
     /// `None` while the last look has yet to be acted on.
     look_at: Option<Instant>,
     aborts: u32,
@@ -196,6 +198,7 @@ impl HandOver {
             busy_at: now,
             looked_for: Duration::ZERO,
             looks: 0,
+            first_answers: None,
             look_at: Some(now),
             aborts: 0,
             is_cut: false,
@@ -269,7 +272,7 @@ impl HandOver {
 
     /// `None` if a forced hand-over would now cut nothing that a trial spares.
     ///
-    /// A trial is called off only on its process's word. One that answers nothing would keep the callers waiting anyway.
+    /// A trial is called off only if its process answers, if only to others. One that answers nothing would keep the callers waiting anyway.
     fn try_out(&mut self, now: Instant, facts: Facts) -> Option<Action> {
         let trial = self.trial.filter(|_| !flaw("trial-cuts"))?;
         let has_calls = facts.calls > 0 || facts.has_promised_calls || facts.has_open_calls;
@@ -280,7 +283,10 @@ impl HandOver {
             (true, true) => now,
         };
         let has_answered = self.looks > 0 || !facts.is_running;
-        if now >= ends && has_answered {
+        let answers = facts.signs.map(|signs| signs.answers);
+        self.first_answers = self.first_answers.or(answers);
+        let is_only_slow = now >= limit && answers > self.first_answers;
+        if now >= ends && has_answered || is_only_slow {
             return Some(Action::CallOff);
         }
         let until = if has_answered { ends } else { limit };
@@ -565,6 +571,23 @@ mod tests {
             leave_with_background_work(Manner::Trial(Trial::LONGEST), Duration::from_secs(1), 5);
         assert!(!is_cut);
         assert!(leave_with_background_work(Manner::Forced, Duration::from_secs(1), 5).1);
+    }
+
+    #[test]
+    fn a_trial_whose_look_is_never_answered_is_called_off_if_its_process_answers_others() {
+        for (answers, last) in [(8, Action::CallOff), (7, Action::Start(Task::Revoke))] {
+            let facts = |answers| Facts {
+                is_running: true,
+                work: Work::Background,
+                signs: Some(Signs { answers, ..Signs::default() }),
+                ..Facts::default()
+            };
+            let start = Instant::now();
+            let mut hand_over = HandOver::new(start, 0, Manner::Trial(Trial::LONGEST));
+            assert_eq!(hand_over.next(start, facts(7)), Action::Start(Task::Look));
+            assert_eq!(hand_over.next(start, facts(7)), Action::Wait(Some(start + WORK_LIMIT)));
+            assert_eq!(hand_over.next(start + WORK_LIMIT, facts(answers)), last);
+        }
     }
 
     #[test]
