@@ -5,13 +5,16 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use leasehold_check::fleet::{Machines, Role};
 use leasehold_check::workload::{Share, Workload};
 use leasehold_check::{Load, Options, Pace, Summary};
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::files;
+
+const CONNECTIONS: usize = 8000;
 
 #[derive(clap::Args)]
 pub struct Run<W: clap::Args> {
@@ -50,8 +53,8 @@ pub struct Run<W: clap::Args> {
     /// How long a client keeps retrying
     #[arg(long, default_value_t = 30_000)]
     patience_ms: u64,
-    /// How many attempts may be in flight
-    #[arg(long, default_value_t = 8000)]
+    /// How many attempts may be in flight. More than the default takes 2.5 open files each, since idle connections stay open too
+    #[arg(long, default_value_t = CONNECTIONS, value_parser = connections)]
     connections: usize,
     /// How many objects are audited at once
     #[arg(long, default_value = "64")]
@@ -172,6 +175,14 @@ impl<W: Workload + clap::Args> Run<W> {
         self.summary.map(|path| files::save(&path, &summary)).transpose()?;
         Ok(summary)
     }
+}
+
+/// A process that runs out of files can't save its results.
+fn connections(text: &str) -> Result<usize> {
+    let (count, files) = (text.parse()?, getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX));
+    let most = CONNECTIONS.max((files / 5 * 2) as usize);
+    ensure!(count <= most, "a client that may open {files} files has at most {most} attempts in flight");
+    Ok(count)
 }
 
 fn cpu_seconds() -> f64 {

@@ -58,6 +58,15 @@ async fn a_share_or_a_skew_that_is_out_of_range_is_refused() {
 }
 
 #[tokio::test]
+async fn more_connections_than_its_files_allow_are_refused_before_the_load() {
+    let mut command = tokio::process::Command::new(std::env::var("CARGO_BIN_EXE_leasehold-check").unwrap());
+    let arguments = "on-sale --nodes 127.0.0.1:1 --connections 4000000000".split(' ');
+    let Output { status, stderr, .. } = command.args(arguments).output().await.unwrap();
+    assert_eq!(status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&stderr).contains("attempts in flight"));
+}
+
+#[tokio::test]
 async fn an_audit_that_runs_out_of_time_keeps_its_summary_and_does_not_pass() {
     let cluster = Cluster::start(1).await;
     let folder = &cluster.scratch;
