@@ -22,6 +22,7 @@ const NO_REPORTS: Option<&str> = Some("scribes-report-nothing");
 enum Outcome {
     Refused,
     Served,
+    ServedWithoutItsWrite,
 }
 
 fn millis(count: u64) -> Duration {
@@ -60,9 +61,13 @@ impl Scene {
             (first_shard(&cluster.member(owner)).unwrap(), format!("logs/{}/", id(&owner)));
         let earlier_files = cluster.files("").await.into_iter().map(|(key, _)| key).collect();
         cluster.cut_both_ways(Side::One(owner), Side::Coordinators, CutKind::Drop, millis(60_000));
-        // Until the expiry. A settlement that was prepared before the puts are lost would have them.
-        cluster.stall_folder(cluster.leaders()[0], &own_log, millis(3600));
         Self { sim, cluster, owner, neighbour, shard, own_log, earlier_files }
+    }
+
+    /// Until the expiry. A settlement that was prepared before the puts are lost would have them.
+    fn with_nothing_prepared(self) -> Self {
+        self.cluster.stall_folder(self.cluster.leaders()[0], &self.own_log, millis(3600));
+        self
     }
 
     async fn write(&self, node: ProcessId) {
@@ -91,10 +96,12 @@ impl Scene {
         self.sim.sleep(millis(120_000)).await;
         let shard = self.shard;
         for node in self.cluster.nodes() {
-            let open =
-                async move |member: Member| member.incarnation().unwrap().1.open(shard, KEY).await.map(drop);
+            let open = async move |member: Member| {
+                member.incarnation().unwrap().1.open(shard, KEY).await.map(|object| object.size() > 0)
+            };
             match self.cluster.on(node, open).await.unwrap() {
-                Ok(()) => return Outcome::Served,
+                Ok(true) => return Outcome::Served,
+                Ok(false) => return Outcome::ServedWithoutItsWrite,
                 Err(OpenError::Corrupt(_)) => return Outcome::Refused,
                 Err(_) => {}
             }
@@ -115,8 +122,7 @@ where
 
 #[test]
 fn both_shared_logs_lose_their_last_puts() {
-    async fn play(sim: Sim) -> Outcome {
-        let scene = Scene::start(sim, 0).await;
+    async fn lose_them(scene: Scene) -> Outcome {
         scene.write(scene.owner).await;
         scene.sim.kill(scene.owner);
         // The scribes have then made their last puts, so no later slot shows the gap.
@@ -124,8 +130,19 @@ fn both_shared_logs_lose_their_last_puts() {
         scene.lose_new_files("shared/").await;
         scene.outcome().await
     }
+    async fn play(sim: Sim) -> Outcome {
+        lose_them(Scene::start(sim, 0).await.with_nothing_prepared()).await
+    }
+    async fn play_with_a_preparation(sim: Sim) -> Outcome {
+        lose_them(Scene::start(sim, 0).await).await
+    }
     assert_always(Outcome::Refused, None, play);
-    assert_always(Outcome::Served, NO_REPORTS, play);
+    assert_always(Outcome::ServedWithoutItsWrite, NO_REPORTS, play);
+    with_each_seed(SEEDS, |seed| {
+        set_flaw(None);
+        let outcome = Sim::run(seed, play_with_a_preparation).unwrap();
+        assert_ne!(outcome, Outcome::ServedWithoutItsWrite, "seed {seed}");
+    });
 }
 
 #[test]
@@ -140,13 +157,13 @@ fn the_segment_that_first_names_scribes_is_lost() {
         scene.outcome().await
     }
     assert_always(Outcome::Refused, None, play);
-    assert_always(Outcome::Served, NO_REPORTS, play);
+    assert_always(Outcome::ServedWithoutItsWrite, NO_REPORTS, play);
 }
 
 #[test]
 fn the_first_settler_dies_after_scribes_have_emptied_their_logs() {
     async fn play(sim: Sim) -> Outcome {
-        let scene @ Scene { sim, cluster, .. } = &Scene::start(sim, 0).await;
+        let scene @ Scene { sim, cluster, .. } = &Scene::start(sim, 0).await.with_nothing_prepared();
         scene.write(scene.owner).await;
         // The owner's log takes the write, and the scribes are told that they may drop it.
         sim.sleep(millis(1900)).await;
