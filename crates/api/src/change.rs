@@ -9,7 +9,7 @@ use leasehold_control::StateVersion;
 use leasehold_member::CommitError;
 use leasehold_model::{
     GroupId, Kind, TenantId,
-    catalog::{Catalog, Conflict, Edit, Function, Namespace, Tenant, Transaction},
+    catalog::{Catalog, CodeUpdate, Conflict, Edit, Function, Namespace, Tenant, Transaction},
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
@@ -105,7 +105,14 @@ pub struct Saved<T> {
     groups: Vec<GroupId>,
     /// The tenant, if it had classes, whose objects may have sockets open to old code.
     with_objects: Option<TenantId>,
+    /// The functions whose objects it waits for, as it left them. A later change may defer their update.
+    awaited: Vec<Function>,
     replaced: Vec<String>,
+}
+
+fn awaited_function(edit: Edit) -> Option<Function> {
+    let Edit::PutFunction(function) = edit else { return None };
+    (!matches!(function.code_update, Some(CodeUpdate::Deferred { .. }))).then_some(function)
 }
 
 pub(crate) fn busy() -> ApiError {
@@ -184,7 +191,8 @@ impl Api {
             if draft.edits.is_empty() {
                 // This may be the retry of a change that was saved, and has yet to spread.
                 let version = self.member.catalog_version();
-                return Ok(Saved { value, version, groups, with_objects, replaced: Vec::new() });
+                let (awaited, replaced) = Default::default();
+                return Ok(Saved { value, version, groups, with_objects, awaited, replaced });
             }
             // A request that was authenticated before its tenant was deleted must not revive it.
             if before.has_deleted_tenant(tenant) {
@@ -201,7 +209,8 @@ impl Api {
             match self.member.commit(Transaction { tenant, revision, edits: draft.edits.clone() }).await {
                 Ok(version) => {
                     note_edits(self.offers, &before, &draft.edits);
-                    return Ok(Saved { value, version, groups, with_objects, replaced });
+                    let awaited = draft.edits.into_iter().filter_map(awaited_function).collect();
+                    return Ok(Saved { value, version, groups, with_objects, awaited, replaced });
                 }
                 Err(CommitError::Conflict(Conflict::Stale)) => self.retire_soon(written),
                 Err(CommitError::Conflict(Conflict::Taken(name))) => {
@@ -224,7 +233,7 @@ impl Api {
             },
         )?;
         if let Some(tenant) = saved.with_objects {
-            (self.until_old_code_is_closed)(tenant, saved.groups).await;
+            (self.until_old_code_is_closed)(tenant, saved.groups, saved.awaited).await;
         }
         self.retire_soon(saved.replaced);
         Ok(saved.value)

@@ -100,8 +100,8 @@ pub struct Parts {
     pub until_old_code_is_closed: Box<AskOwners>,
 }
 
-/// Waits for the owners of a tenant's groups.
-pub type AskOwners = dyn Fn(TenantId, Vec<GroupId>) -> BoxFuture<'static, ()> + Send + Sync;
+/// Waits for the owners of a tenant's groups. The functions are those that the change has put, unless it deferred their update.
+pub type AskOwners = dyn Fn(TenantId, Vec<GroupId>, Vec<leasehold_model::catalog::Function>) -> BoxFuture<'static, ()> + Send + Sync;
 
 #[derive(Clone)]
 pub struct Api {

@@ -10,13 +10,14 @@ use futures::{StreamExt, future::join_all, stream};
 use leasehold_model::{
     GroupId, Kind, NamespaceId, Shares, VersionId,
     catalog::{Catalog, CodeUpdate},
+    pause_point,
 };
 use leasehold_runtime::Order;
 use leasehold_storage::{DueAlarm, Storage};
 use metrics::counter;
 use tokio::time::{sleep, timeout};
 
-use crate::{Knock, Visit, handover::WORK_PATIENCE, host::Host, objects::ObjectsNode, room, target::Target};
+use crate::{Knock, Visit, host::Host, objects::ObjectsNode, room, target::{Target, time_for_work}};
 
 const MAX_WAKING: u64 = 320;
 /// A wake-up that takes longer goes on, but gives up its turn. Otherwise one function with a stuck
@@ -73,17 +74,15 @@ async fn send_off(node: Arc<ObjectsNode>, host: Arc<Host>, since: Instant) {
         let targets = host.classes().flat_map(|class| Target::all_of(&first, class));
         _ = timeout(WARM_UP, join_all(targets.map(|target| warm(&node, &host.storage, target)))).await;
     }
+    pause_point("sending-off").await;
     loop {
         let (catalog, mut is_any_deferred) = (node.member.catalog(), false);
         for grant in host.drained().map(|intake| intake.granted()).unwrap_or_default() {
             if Target::version_of(&catalog, &grant.key) == Some(host.version.id) {
                 continue;
             }
-            let (time, is_deferred) = match Target::code_update(&first, grant.key.namespace) {
-                None => (WORK_PATIENCE, false),
-                Some(CodeUpdate::Immediate) => (Duration::ZERO, false),
-                Some(CodeUpdate::Deferred { most_ms }) => (Duration::from_millis(most_ms.into()), true),
-            };
+            let update = Target::code_update(&first, grant.key.namespace);
+            let (time, is_deferred) = (time_for_work(update), matches!(update, Some(CodeUpdate::Deferred { .. })));
             if is_deferred && since.elapsed() < time && host.intake().is_running(&grant.key) {
                 is_any_deferred = true;
             } else {

@@ -16,7 +16,7 @@ use futures::{
 use leasehold_member::Member;
 use leasehold_model::{
     GroupId, Kind, NamespaceId, ObjectKey, ShardId, Shares, TenantId,
-    catalog::{CodeUpdate, Namespace},
+    catalog::{CodeUpdate, Function, Namespace},
     version::Version,
 };
 use leasehold_runtime::{Agent, Mark, ProcessId, Runtimes};
@@ -38,7 +38,7 @@ use crate::{
     probe,
     room::Openings,
     suspects::Suspects,
-    target::Target,
+    target::{Target, function_of, time_for_work},
     thinning::thin_out,
 };
 
@@ -225,22 +225,28 @@ impl Objects {
     }
 
     /// Waits until none of a tenant's objects has a call or a socket open to code that has been replaced, or can get one.
-    /// That leaves out those whose user has deferred the update, unless an earlier deploy has sent them off.
-    pub async fn until_old_code_is_closed(&self, tenant: TenantId) {
-        let mut grants = Vec::from_iter(self.node.grants.lock().values().cloned());
+    /// That leaves out those whose user has deferred the update, unless their code is older than one of the `awaited` deploys.
+    pub async fn until_old_code_is_closed(&self, tenant: TenantId, awaited: &[Function]) {
+        let (mut grants, since) = (Vec::from_iter(self.node.grants.lock().values().cloned()), Instant::now());
         loop {
             let catalog = self.node.member.catalog();
             grants.retain(|grant| {
-                let class = grant.key.namespace;
-                grant.reachable_version().is_some_and(|version| {
-                    catalog.namespace(class).is_none_or(|class| class.tenant == tenant)
-                        && Target::version_of(&catalog, &grant.key) != Some(version)
-                        && (grant.is_departing()
-                            || !matches!(
-                                Target::code_update(&catalog, class),
-                                Some(CodeUpdate::Deferred { .. })
-                            ))
-                })
+                let (key, class) = (&grant.key, grant.key.namespace);
+                let Some(version) = grant.reachable_version() else { return false };
+                if catalog.namespace(class).is_some_and(|class| class.tenant != tenant)
+                    || Target::version_of(&catalog, key) == Some(version)
+                {
+                    return false;
+                }
+                if !matches!(Target::code_update(&catalog, class), Some(CodeUpdate::Deferred { .. })) {
+                    return true;
+                }
+                let function = function_of(&catalog, class).map(|it| it.id);
+                let deploy = awaited.iter().find(|it| Some(it.id) == function);
+                let Some(deploy) = deploy.filter(|it| it.version_at(key.draw()) != Some(version)) else { return false };
+                // This node may never have seen the catalog that would have sent it off.
+                grant.send_off_from(version, since + time_for_work(deploy.code_update));
+                true
             });
             if grants.is_empty() {
                 return;

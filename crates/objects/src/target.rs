@@ -1,13 +1,13 @@
 //! Which code runs a namespace's objects.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use leasehold_model::{
     NamespaceId, ObjectKey, VersionId,
     catalog::{Catalog, CodeUpdate, Detail, Function, Tenant},
 };
 
-use crate::Refusal;
+use crate::{Refusal, handover::WORK_PATIENCE};
 
 #[derive(Clone, Copy)]
 pub struct Target<'a> {
@@ -63,7 +63,16 @@ impl<'a> Target<'a> {
     }
 }
 
-fn function_of(catalog: &Catalog, namespace: NamespaceId) -> Option<&Function> {
+/// How long after a deploy an object may keep its old code.
+pub fn time_for_work(update: Option<CodeUpdate>) -> Duration {
+    match update {
+        None => WORK_PATIENCE,
+        Some(CodeUpdate::Immediate) => Duration::ZERO,
+        Some(CodeUpdate::Deferred { most_ms }) => Duration::from_millis(most_ms.into()),
+    }
+}
+
+pub fn function_of(catalog: &Catalog, namespace: NamespaceId) -> Option<&Function> {
     match catalog.namespace(namespace)?.detail {
         Detail::Durable { function, .. } => catalog.function(function).map(|function| &**function),
         Detail::Resource(_) => None,

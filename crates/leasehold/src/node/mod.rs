@@ -120,8 +120,8 @@ pub async fn run(settings: Arguments) -> anyhow::Result<()> {
     let usage = Usage::start(witnessed.clone(), member.clone(), peers.clone(), buckets.clone(), log_bucket);
     let asker = (member.clone(), peers.clone());
     let api = Api::new(leasehold_api::Parts {
-        until_old_code_is_closed: Box::new(move |tenant, groups| {
-            old_code::until_closed(asker.0.clone(), asker.1.clone(), tenant, groups).boxed()
+        until_old_code_is_closed: Box::new(move |tenant, groups, awaited| {
+            old_code::until_closed(asker.0.clone(), asker.1.clone(), tenant, groups, awaited).boxed()
         }),
         // It dates uploads, and shuts out old ones for good.
         env: witnessed,

@@ -15,7 +15,7 @@ use axum::{
 use futures::future::{OptionFuture, join_all};
 use leasehold_control::state::StateVersion;
 use leasehold_member::Member;
-use leasehold_model::{Address, GroupId, TenantId};
+use leasehold_model::{Address, GroupId, TenantId, catalog::Function};
 use leasehold_objects::{
     Objects,
     handover::{DEADLINE, WORK_PATIENCE},
@@ -34,11 +34,14 @@ struct Question {
     groups: BTreeSet<GroupId>,
     /// The change has waited for owners to apply it, but not for the nodes of their stragglers.
     change: StateVersion,
+    /// As the change left them, since an owner may hear of it together with a later one that defers their update.
+    #[serde(default)]
+    awaited: Vec<Function>,
 }
 
 /// For a change that the owners of `groups` have applied. A node that can't be asked has let its objects go by their deadline.
-pub async fn until_closed(member: Member, peers: Peers, tenant: TenantId, groups: Vec<GroupId>) {
-    let question = Question { groups: groups.into_iter().collect(), change: member.catalog_version() };
+pub async fn until_closed(member: Member, peers: Peers, tenant: TenantId, groups: Vec<GroupId>, awaited: Vec<Function>) {
+    let question = Question { groups: groups.into_iter().collect(), change: member.catalog_version(), awaited };
     let body = serde_json::to_vec(&question).expect("it is plain data");
     let ask = async |node: Address| {
         let request = Request::post(format!("{PATH}/{tenant}")).body(body.clone().into());
@@ -78,9 +81,9 @@ fn owners_of(member: &Member, groups: &BTreeSet<GroupId>) -> BTreeSet<Address> {
 /// The answer names the nodes that must be asked too: those with stragglers, and any heir that the asker has yet to hear of.
 pub fn peer_router(member: Member, objects: Objects) -> Router {
     let wait = async |State((member, objects)): State<(Member, Objects)>, Path(tenant), body: Bytes| {
-        let Question { groups, change } = serde_json::from_slice(&body).unwrap_or_default();
+        let Question { groups, change, awaited } = serde_json::from_slice(&body).unwrap_or_default();
         _ = member.watch_catalog().wait_for(|_| member.catalog_version() >= change).await;
-        objects.until_old_code_is_closed(tenant).await;
+        objects.until_old_code_is_closed(tenant, &awaited).await;
         let storage = member.storage().borrow().clone();
         let earlier = OptionFuture::from(storage.as_ref().map(|it| it.nodes_with_stragglers(&groups))).await;
         let (earlier, mut others) =

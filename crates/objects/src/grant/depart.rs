@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::OptionFuture};
-use leasehold_model::catalog::CodeUpdate;
+use leasehold_model::{VersionId, catalog::CodeUpdate};
 use leasehold_runtime::Order;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -74,6 +74,14 @@ impl Grant {
             state.sent_off = Some(deadline);
             drop(state);
             self.phase_changed.notify_waiters();
+        }
+    }
+
+    /// The same for whichever process has it, if that runs this version.
+    pub fn send_off_from(&self, version: VersionId, deadline: Instant) {
+        let placement = self.state.lock().placement.clone();
+        if let Some(at) = placement.filter(|at| at.host().version.id == version) {
+            self.send_off(at.host(), deadline);
         }
     }
 

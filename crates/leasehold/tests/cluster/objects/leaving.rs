@@ -3,7 +3,7 @@
 use std::{cell::Cell, time::Duration};
 
 use futures::future::join_all;
-use leasehold_testbed::{api_result, client, reqwest::Method};
+use leasehold_testbed::{Launch, Pauses, api_result, client, reqwest::Method};
 
 use super::{work::cuts, *};
 
@@ -89,6 +89,27 @@ async fn a_deferred_update_does_not_end_the_wait_of_the_deploy_before_it() {
         call(&app, "/a/confirm").await;
     };
     tokio::join!(call(&app, "/a/slow"), first, second, confirm);
+}
+
+#[tokio::test]
+async fn a_deploy_closes_old_code_though_a_deferred_one_follows_before_any_object_is_sent_off() {
+    let pauses = Pauses::default();
+    let fleet = Fleet::start_with(1, vec![pauses.of(Launch::default())]).await;
+    fleet.deploy(witness()).await;
+    let app = fleet.deploy(desks(1)).await;
+    // Its alarm keeps it awake, and so on its code for as long as an update is deferred.
+    app.get_when_served("/busy/state").await;
+    call(&app, "/busy/ring/100").await;
+    let hold = pauses.hold("sending-off");
+    let first = async {
+        fleet.deploy(desks(2)).await;
+        assert_ne!(call(&app, "/busy/state").await["version"], 1);
+    };
+    let second = async {
+        hold.reached().await;
+        fleet.deploy(deferred(3, 3600.0)).await;
+    };
+    tokio::join!(first, second);
 }
 
 /// Each is longer than calls may be held.
