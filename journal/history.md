@@ -94,8 +94,8 @@ The random test had counted restores as bulk writes, and so allowed it. It no lo
 **`onNextSessionRestoreBookmark` cut its own call after 0.4 s,** so code that saved the undo somewhere slow lost it. The session was ended by a forced hand-over, which takes a call that makes no progress for a long poll.
 While an object has a promise, its calls now count as promised work, and get the 8 s of that. The price is that a real long poll delays the restore by as much.
 
-**An alarm that a promise brings back waits for a call, if the node dies before the session ends.** An heir finds a promise only when it opens the object, and nothing in the index tells it to. This is not mended, and the manual says so.
-Giving the promise's commit an alarm would wake the object, but that alarm would be in the state that the undo leads to.
+**An alarm that a promise brings back waits for a call, if the node dies before the session ends.** An heir finds a promise only when it opens the object, and nothing in the index tells it to.
+Giving the promise's commit an alarm would wake the object, but that alarm would be in the state that the undo leads to. It was [mended later](bugs/restore-waits-for-a-call.md), by keeping the true alarm in the promise.
 
 ## Measured
 

@@ -101,7 +101,9 @@ pub struct Parts {
 }
 
 /// Waits for the owners of a tenant's groups. The functions are those that the change has put, unless it deferred their update.
-pub type AskOwners = dyn Fn(TenantId, Vec<GroupId>, Vec<leasehold_model::catalog::Function>) -> BoxFuture<'static, ()> + Send + Sync;
+pub type AskOwners = dyn Fn(TenantId, Vec<GroupId>, Vec<leasehold_model::catalog::Function>) -> BoxFuture<'static, ()>
+    + Send
+    + Sync;
 
 #[derive(Clone)]
 pub struct Api {

@@ -36,6 +36,7 @@ impl Member {
         let mut catalog = self.catalog();
         loop {
             env.sleep(LOOK_EVERY).await;
+            leasehold_model::pause_point("tending-history").await;
             let is_allowed = self.format() >= Format::V0_6;
             let Some((incarnation, storage)) = self.incarnation().filter(|_| is_allowed) else { continue };
             keeping.take_if(|(earlier, _)| *earlier != incarnation);

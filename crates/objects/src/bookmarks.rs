@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use leasehold_model::{ObjectKey, ShardId, Share, TenantId};
+use leasehold_model::{ObjectKey, ShardId, Share, TenantId, pause_point};
 use leasehold_runtime::ProcessId;
 use leasehold_storage::{Bookmark, History, HistoryError, OpenObject, PastState, Storage};
 
@@ -19,6 +19,8 @@ const OBJECTS_AT_ONCE: usize = 128;
 const SMALL_BYTES: u64 = 256 << 10;
 /// A large commit's pieces come about this often.
 const COMMIT_PAUSE: Duration = Duration::from_millis(10);
+const REMEDY: &str =
+    "put back the files of its history, or replace it with `leasehold import --replace` or `revert`";
 
 type Place = (ShardId, ObjectKey);
 type Result<T> = std::result::Result<T, HistoryError>;
@@ -135,11 +137,18 @@ impl ObjectsNode {
         self.searches.wait(tenant, 1).await
     }
 
-    /// For an object that has left its process. After a failure the promise stands, and the next call finds it.
+    /// For an object that has left its process. After a failure the promise stands, and the next call or wake-up finds it.
     pub async fn keep_promise(&self, object: Arc<OpenObject>) -> std::result::Result<(), Refusal> {
-        let storage = self.member.storage().borrow().clone().ok_or(Refusal::NotHere)?;
+        pause_point("keeping-promise").await;
+        let (key, storage) = (object.key(), self.member.storage().borrow().clone().ok_or(Refusal::NotHere)?);
         match self.member.history(&storage).keep_promise(object, &self.hosts.dir).await {
             Ok(()) | Err(HistoryError::NotHere | HistoryError::OutcomeUnknown) => Ok(()),
+            Err(cause) if cause.is_lasting() => {
+                tracing::error!(object = %key, %cause, "an object can't be restored to the bookmark that it chose, so it is not served; {REMEDY}");
+                Err(Refusal::Corrupt(format!(
+                    "Durable Object {key} can't be restored to the bookmark that it chose. {cause}"
+                )))
+            }
             Err(error) => Err(Refusal::Unavailable(format!("it is being restored to a bookmark: {error}"))),
         }
     }

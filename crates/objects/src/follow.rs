@@ -17,7 +17,13 @@ use leasehold_storage::{DueAlarm, Storage};
 use metrics::counter;
 use tokio::time::{sleep, timeout};
 
-use crate::{Knock, Visit, host::Host, objects::ObjectsNode, room, target::{Target, time_for_work}};
+use crate::{
+    Knock, Visit,
+    host::Host,
+    objects::ObjectsNode,
+    room,
+    target::{Target, time_for_work},
+};
 
 const MAX_WAKING: u64 = 320;
 /// A wake-up that takes longer goes on, but gives up its turn. Otherwise one function with a stuck
@@ -82,7 +88,8 @@ async fn send_off(node: Arc<ObjectsNode>, host: Arc<Host>, since: Instant) {
                 continue;
             }
             let update = Target::code_update(&first, grant.key.namespace);
-            let (time, is_deferred) = (time_for_work(update), matches!(update, Some(CodeUpdate::Deferred { .. })));
+            let (time, is_deferred) =
+                (time_for_work(update), matches!(update, Some(CodeUpdate::Deferred { .. })));
             if is_deferred && since.elapsed() < time && host.intake().is_running(&grant.key) {
                 is_any_deferred = true;
             } else {
@@ -196,7 +203,9 @@ async fn wake(node: Arc<ObjectsNode>, DueAlarm { shard, key, at_ms }: DueAlarm) 
     let mut visit = node.enter(shard, key, None, Knock::OF_NODE).await.ok()?;
     visit.idle();
     let placement = visit.placement();
-    if placement.host().intake().is_armed(&key) || placement.woken.swap(true, Relaxed) {
+    // It may have been due only for its promise.
+    let is_due = placement.host().intake().alarm(&key).is_some_and(|own_ms| own_ms <= at_ms);
+    if !is_due || placement.host().intake().is_armed(&key) || placement.woken.swap(true, Relaxed) {
         return None;
     }
     counter!("leasehold_object_alarm_wakes_total").increment(1);

@@ -243,7 +243,9 @@ impl Objects {
                 }
                 let function = function_of(&catalog, class).map(|it| it.id);
                 let deploy = awaited.iter().find(|it| Some(it.id) == function);
-                let Some(deploy) = deploy.filter(|it| it.version_at(key.draw()) != Some(version)) else { return false };
+                let Some(deploy) = deploy.filter(|it| it.version_at(key.draw()) != Some(version)) else {
+                    return false;
+                };
                 // This node may never have seen the catalog that would have sent it off.
                 grant.send_off_from(version, since + time_for_work(deploy.code_update));
                 true

@@ -39,6 +39,7 @@ pub fn formats(input: &[u8]) {
     read::<Since>(input);
     read::<PastState>(input);
     drop(PastState::from_bytes(input));
+    crate::format::promise::own_alarm(&crate::format::Head::NOTHING, Some(input));
     read::<UndoBlock>(input).into_iter().flat_map(|block| block.0).for_each(|undo| drop(undo.decode()));
     read::<Segment>(input);
     read::<SharedSlot>(input);

@@ -40,8 +40,15 @@ struct Question {
 }
 
 /// For a change that the owners of `groups` have applied. A node that can't be asked has let its objects go by their deadline.
-pub async fn until_closed(member: Member, peers: Peers, tenant: TenantId, groups: Vec<GroupId>, awaited: Vec<Function>) {
-    let question = Question { groups: groups.into_iter().collect(), change: member.catalog_version(), awaited };
+pub async fn until_closed(
+    member: Member,
+    peers: Peers,
+    tenant: TenantId,
+    groups: Vec<GroupId>,
+    awaited: Vec<Function>,
+) {
+    let question =
+        Question { groups: groups.into_iter().collect(), change: member.catalog_version(), awaited };
     let body = serde_json::to_vec(&question).expect("it is plain data");
     let ask = async |node: Address| {
         let request = Request::post(format!("{PATH}/{tenant}")).body(body.clone().into());

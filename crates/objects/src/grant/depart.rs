@@ -85,10 +85,6 @@ impl Grant {
         }
     }
 
-    pub fn is_departing(&self) -> bool {
-        self.state.lock().is_departing()
-    }
-
     pub fn add_open_call(&self) -> Arc<()> {
         self.state.lock().open_calls.add()
     }

@@ -8,6 +8,7 @@ mod manifest;
 mod pack;
 mod page;
 mod patch;
+pub mod promise;
 mod segment;
 mod shards;
 mod sheet;

@@ -166,6 +166,24 @@ fn the_files_of_history_are_still_read() {
 }
 
 #[test]
+fn a_promise_keeps_its_objects_alarm_unless_it_leaves_that_to_the_head() {
+    let (past, head) = (
+        PastState { head: Head::NOTHING, present: Head::NOTHING },
+        Head { alarm_ms: Some(9), ..Head::NOTHING },
+    );
+    let frame = past.to_bytes();
+    for (own, bytes) in [(None, [1, 0, 0]), (Some(7), [1, 1, 7])] {
+        let page = promise::page(&past, own);
+        assert_eq!(page[frame.len()..][..3], bytes);
+        assert_eq!(
+            (promise::own_alarm(&head, Some(&page)), PastState::from_bytes(&page)),
+            (own, Some(past.clone()))
+        );
+    }
+    assert_eq!(promise::own_alarm(&head, Some(&[&frame[..], &[0; 16]].concat())), Some(9));
+}
+
+#[test]
 fn the_files_of_scribes_are_still_read() {
     use crate::node::scribes::format::*;
 

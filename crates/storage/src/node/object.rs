@@ -18,8 +18,10 @@ use self::arrival::Arriving;
 pub use self::arrival::LargeRestores;
 use super::{Backlog, Gate, StorageNode, grants::Hold, stragglers::message::Deed};
 use crate::{
-    Change, CommitError, Deposed, Fault, OpenError, PAGE_BYTES, PastState, Sighting,
-    format::{Checksum, Commit, Fingerprint, Head, Patch, Place, Record, Reversal, Stamp, Step, Suffix},
+    Change, CommitError, Deposed, Fault, OpenError, PastState, Sighting,
+    format::{
+        Checksum, Commit, Fingerprint, Head, Patch, Place, Record, Reversal, Stamp, Step, Suffix, promise,
+    },
     image::Image,
     packs::{Chain, Link},
     restore::{Disk, NOTE, PROMISE, Restored, Sink, is_aside, restore, restore_large},
@@ -144,9 +146,9 @@ impl OpenObject {
             return Ok(false);
         }
         // It is replaced in place, since a cut of its file is what shows history the end of a session.
-        let mut page = past.to_bytes().to_vec();
-        page.resize(PAGE_BYTES, 0);
+        let page = promise::page(past, state.own_alarm());
         change.put_page(PROMISE, 0, &page);
+        change.set_alarm(promise::DUE);
         self.log(&mut state, change, false)?;
         state.promise = Some(page.into());
         Ok(true)
@@ -173,9 +175,9 @@ impl OpenObject {
         self.state.lock().head.name.clone()
     }
 
-    /// When it is to be woken, in milliseconds since 1970.
+    /// When it is to be woken, in milliseconds since 1970. One that has a promise seems due until its files are restored.
     pub fn alarm(&self) -> Option<u64> {
-        self.state.lock().head.alarm_ms
+        self.state.lock().own_alarm()
     }
 
     /// Writes its files as `dir/<id><suffix>` and verifies them. After an error none is left, and
@@ -281,12 +283,26 @@ impl OpenObject {
     /// Queues a change, with any pieces staged before it, for the log. It counts once it is saved,
     /// which the [`gate`](Self::gate) waits for. Files must be restored before they are changed.
     pub fn commit(&self, change: Change) -> Result<(), CommitError> {
-        self.log(&mut self.state.lock(), change, false)
+        self.log_own(change, false)
     }
 
     /// Queues a piece of a large commit. It counts only if a [`commit`](Self::commit) follows.
     pub fn stage(&self, change: Change) -> Result<(), CommitError> {
-        self.log(&mut self.state.lock(), change, true)
+        self.log_own(change, true)
+    }
+
+    /// While there is a promise, the holder's alarm goes there, and the head's stays due.
+    fn log_own(&self, mut change: Change, unfinished: bool) -> Result<(), CommitError> {
+        let mut state = self.state.lock();
+        if let (Some(own), Some(old)) = (change.alarm_ms, state.promise.clone())
+            && let Some(past) = PastState::from_bytes(&old)
+        {
+            let page = promise::page(&past, own);
+            change.write_page(PROMISE, 0, &old, &page);
+            change.set_alarm(promise::DUE);
+            return self.log(&mut state, change, unfinished).inspect(|()| state.promise = Some(page.into()));
+        }
+        self.log(&mut state, change, unfinished)
     }
 
     fn log(&self, state: &mut State, mut change: Change, unfinished: bool) -> Result<(), CommitError> {
@@ -378,6 +394,10 @@ impl OpenObject {
 }
 
 impl State {
+    fn own_alarm(&self) -> Option<u64> {
+        promise::own_alarm(&self.head, self.promise.as_deref())
+    }
+
     fn advance(&mut self, change: Change) -> Result<Patch, &'static str> {
         change.invalid.map_or(Ok(()), Err)?;
         let mut patch = Patch::default();

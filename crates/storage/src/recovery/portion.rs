@@ -15,10 +15,10 @@ use leasehold_model::{Epoch, Kind, ObjectKey, ShardId};
 use super::{Checked, estate::Faults};
 use crate::{
     Damage, Fault, ObjectInfo,
-    format::{Fingerprint, Loss, Place, ShardSet},
+    format::{Fingerprint, Loss, Place, ShardSet, promise},
     holdings::{Holdings, Remains},
     packs::{Chain, Files, LostBlock, Places, Trail, Walk, read_ahead},
-    restore::{Disk, restore},
+    restore::{Disk, PROMISE, restore},
 };
 
 const RESTORES_AT_ONCE: usize = 8;
@@ -184,12 +184,17 @@ impl Portion {
         let rebuild = async |(place, chain): &(Place, Chain)| {
             self.holdings.check_loss(place)?;
             let links = chain.to_restore()?;
+            let mut head = chain.head().clone();
             let paths = match stem(&place.1) {
-                Some(stem) => restore(&self.files, &links, Disk::new(stem, ())).await?.1.keep(),
+                Some(stem) => {
+                    let (_, disk) = restore(&self.files, &links, Disk::new(stem, ())).await?;
+                    head.alarm_ms = promise::own_alarm(&head, disk.aside(PROMISE).as_deref());
+                    disk.keep()
+                }
                 None => restore(&self.files, &links, ()).await.map(|_| Vec::new())?,
             };
             let epoch = self.holdings.manifest.epochs.get(&place.0).copied().unwrap_or_default();
-            match ObjectInfo::new(*place, epoch, chain.head()) {
+            match ObjectInfo::new(*place, epoch, &head) {
                 Some(object) => sound(object, paths).await,
                 None => Ok(()),
             }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all};
 use leasehold_bucket::{Store, identity::entry_key};
 use leasehold_model::{Format, GroupId, Kind, NamespaceId, ObjectKey, ShardId};
 use leasehold_storage::{
@@ -265,6 +265,42 @@ async fn a_promise_outlives_its_node_and_can_be_undone_to_the_end_of_its_session
     let heir = world.fail_over(&heir).await;
     heir.go_back(object, undo).await.unwrap();
     assert_eq!(heir.files(object).await, [(".sqlite".into(), last)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promise_makes_its_object_due_and_its_undo_has_the_objects_own_alarm() {
+    let world = keeping(0, 30);
+    let (node, object, dir) = (world.owner_of(1), place(0, 0), tempfile::tempdir().unwrap());
+    let ((shard, key), [good, bad, last]) = (object, [1, 2, 3].map(|less| Some(u64::MAX - less)));
+    let with_alarm = |at_ms, mut change: Change| {
+        change.set_alarm(at_ms);
+        change
+    };
+    node.save(object, with_alarm(good, put(b"good"))).await;
+    let bookmark = node.history().current(object).await.unwrap();
+    node.save(object, with_alarm(bad, put(b"bad"))).await;
+    let past = node.history().find(&[object], bookmark).await.unwrap().remove(0);
+    let opened = node.restored(object).await;
+    assert!(opened.commit_promise(&past).unwrap());
+    let promised = node.history().current(object).await.unwrap();
+    assert_eq!(opened.alarm(), bad);
+    opened.commit(with_alarm(last, Change::new())).unwrap();
+    assert_eq!(opened.alarm(), last);
+    opened.gate().pass().await.unwrap();
+    drop(opened);
+
+    let heir = world.fail_over(&node).await;
+    let due = tokio::time::timeout(seconds(5), heir.storage.due_alarms(key.kind).next()).await;
+    assert_eq!(due.unwrap().unwrap().key, key);
+    let opened = heir.storage.open(shard, key).await.unwrap();
+    opened.restore_into(dir.path()).await.unwrap();
+    heir.history().keep_promise(opened.into(), dir.path()).await.unwrap();
+    let saved_alarm = async || heir.storage.describe(shard, key).await.unwrap().unwrap().alarm_ms;
+    assert_eq!(saved_alarm().await, good);
+    for (bookmark, alarm) in [(promised.at_end_of_session(), last), (promised, bad)] {
+        heir.go_back(object, bookmark).await.unwrap();
+        assert_eq!(saved_alarm().await, alarm);
+    }
 }
 
 #[tokio::test(start_paused = true)]

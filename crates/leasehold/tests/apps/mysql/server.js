@@ -76,6 +76,19 @@ export default serving({
     return row(ann.on("error", () => {}), "select row_count()").catch((error) => error.message);
   },
 
+  /** Gives the number that a column's default drew, and what its session is told of that after a turn of another's. */
+  async drawn(env) {
+    const bob = await client(env);
+    await bob.query("create sequence numbers");
+    await bob.query("create table tickets (number int default nextval(numbers))");
+    await bob.end();
+    const [ann, cy] = [await client(env), await client(env)];
+    const [number] = await row(ann.on("error", () => {}), "insert into tickets values (default) returning number");
+    await cy.query("do 1");
+    await ann.query("do 1");
+    return [number, await row(ann, "select lastval(numbers)").then(([it]) => it, () => "refused")];
+  },
+
   /** Leaves what a reset must undo, and what only the node can see. Gives how many connections the server has had. */
   async traces(env) {
     const db = await client(env);

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use leasehold_testbed::{App, Fleet, Launch, Script, eventually, fails, succeeds};
+use leasehold_testbed::{App, Fleet, Launch, Pauses, Script, eventually, fails, succeeds};
 use serde_json::{Value, json};
+
+use super::backups::offline;
 
 /// A request is a list of operations for one object, and its answer has the result of each.
 const DIARY: &str = r#"
@@ -22,7 +24,11 @@ export class Diary extends DurableObject {
   abort() { this.ctx.abort(); }
   setAlarm(ms) { return this.ctx.storage.setAlarm(ms); }
   getAlarm() { return this.ctx.storage.getAlarm(); }
-  alarm() {}
+  async alarm() {
+    if (!this.read().includes("ringing")) return;
+    await this.setAlarm(Date.now() + 200);
+    await this.env.DIARIES.getByName("bell").write("rung");
+  }
   page(operations) { return this.ctx.facets.get("page", () => ({ class: this.ctx.exports.Diary })).run(operations); }
   async run(operations) {
     const results = [];
@@ -124,6 +130,64 @@ async fn a_call_that_goes_on_after_asking_for_a_restore_returns_its_undo() {
     assert_eq!([&results[4], &read(&app, "alice").await], [&json!(["a", "b", "c"]), &json!(["a"])]);
     run(&app, "alice", json!([["restore", results[1]]])).await;
     assert_eq!(read(&app, "alice").await, results[4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_brings_back_an_alarm_with_no_call_though_its_node_died_first() {
+    let pauses = Pauses::default();
+    let mut fleet = Fleet::start_with(1, vec![pauses.of(Launch::default())]).await;
+    let app = fleet.deploy(diaries()).await;
+    let ringing = run(&app, "alice", json!([["write", "ringing"], ["setAlarm", 1], ["now"]])).await;
+    let hold = pauses.hold("keeping-promise");
+    run(&app, "alice", json!([["empty"], ["restore", ringing]])).await;
+    hold.reached().await;
+    assert_eq!(run(&app, "bell", json!([["empty"], ["read"]])).await, json!([]));
+
+    fleet.nodes[0].destroy();
+    fleet.replenish(1, 1).await;
+    let app = fleet.app("diaries");
+    eventually("the alarm rings", async || (read(&app, "bell").await == json!(["rung"])).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_whose_history_is_lost_before_its_restore_is_not_served_as_it_was() {
+    let pauses = Pauses::default();
+    let _files_stay_put = pauses.hold("tending-history");
+    let fleet = Fleet::start_with(1, vec![pauses.of(Launch::default())]).await;
+    let app = fleet.deploy(diaries()).await;
+    let hold = pauses.hold("keeping-promise");
+    for name in ["alice", "bob"] {
+        let good = run(&app, name, json!([["write", "good"], ["now"]])).await;
+        let undo = run(&app, name, json!([["write", "bad"], ["restore", good]])).await;
+        assert_eq!(undo.as_str().unwrap().matches('-').count(), 3, "{undo}");
+    }
+    let mut lost = Vec::new();
+    for (key, _) in fleet.minio.list().await.into_iter().filter(|(key, _)| key.contains("history/")) {
+        lost.push((fleet.minio.read(&key).await, key.clone()));
+        fleet.minio.delete(&key).await;
+    }
+    drop(hold);
+    for name in ["alice", "bob"] {
+        let refusal = async || {
+            let reply = app.post(&format!("/{name}"), r#"[["read"]]"#).await;
+            assert!(!reply.status.is_success(), "{}", reply.text());
+            reply.text().contains("can't be restored to the bookmark").then_some(())
+        };
+        eventually("it says why", refusal).await;
+    }
+
+    // An operator gives one restore up, and finds the files for the other.
+    let file = fleet.scratch.join("bob.sqlite");
+    let bob = [file.to_str().unwrap(), "--tenant=dev", "--namespace=Diary", "--name=bob"];
+    succeeds(offline(&fleet.minio, &[&["export"], &bob[..]].concat()).await, "");
+    succeeds(fleet.run(&[&["import", "--replace"], &bob[..]].concat()).await, "");
+    for (bytes, key) in lost {
+        fleet.minio.write(&key, bytes).await;
+    }
+    assert_eq!(
+        [read(&app, "alice").await, read(&app, "bob").await],
+        [json!(["good"]), json!(["bad", "good"])]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

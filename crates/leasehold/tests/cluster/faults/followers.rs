@@ -4,8 +4,8 @@ use std::{fs, path::Path, process::Command, time::Duration};
 
 use leasehold_check::apps;
 use leasehold_testbed::{
-    App, Fleet, Launch, Member, Minio, Reply, Scratch, StoreRequest, Treatment, Trial, eventually, fails,
-    reqwest::Method, succeeds, tools,
+    App, Fleet, Launch, Member, Minio, Reply, Scratch, StoreRequest, Treatment, Trial, eventually,
+    expected_failure, fails, reqwest::Method, succeeds, tools,
 };
 
 use crate::data::backups::{cluster_on, offline};
@@ -138,6 +138,27 @@ async fn old_and_empty_disks_have_no_vote_and_the_true_ones_bring_back_what_no_l
     // It need not follow any more.
     fleet.add_node(Launch { data_dir: Some(true_disk), ..Launch::default() }).await.ready().await;
     assert_eq!(fleet.app("probes").get_when_served("/counters/a").await.text(), count.to_string());
+}
+
+/// No segment is saved after the snapshot, so none notes an entry that it lacks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_from_after_the_last_segment_has_no_vote() {
+    let mut fleet = Fleet::steady(1, vec![following(); 3]).await;
+    let (app, snapshot) = (fleet.deploy(apps::probes("probes")).await, fleet.scratch.join("snapshot"));
+    let before = write_until(&app, followed(&fleet, 2)).await + write_until(&app, async {}).await;
+    let ip = followed(&fleet, 2).await.ip;
+    let is_segment = move |it: &StoreRequest| it.sender == ip && it.conditional;
+    fleet.store.treat(move |request| if is_segment(request) { Treatment::Reset } else { Treatment::Pass });
+    copy_journal(fleet.nodes.iter().find(|node| node.ip != ip).unwrap(), &snapshot);
+    let count = before + write_until(&app, async {}).await;
+    kill_all(&fleet).await;
+    fleet.store.heal();
+
+    fleet.add_node(Launch { data_dir: Some(snapshot), ..following() }).await;
+    fleet.replenish(1, 3).await;
+    let found: u64 = fleet.app("probes").get_when_served("/counters/a").await.text().parse().unwrap();
+    assert!((before..=count).contains(&found), "{found} of {count}");
+    expected_failure("was lost", async { assert_eq!(found, count, "the last write was lost") }).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

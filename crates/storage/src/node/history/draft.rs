@@ -13,10 +13,10 @@ use super::HistoryError;
 use crate::{
     Change, OpenObject, Sighting,
     change::ZERO_PAGE,
-    format::{Head, PAGE_BYTES, Patch, Suffix},
+    format::{Head, PAGE_BYTES, Patch, Suffix, promise},
     image::offset,
     node::StorageNode,
-    restore::{Sink, is_aside, mismatch, unwritable},
+    restore::{PROMISE, Sink, is_aside, mismatch, unwritable},
 };
 
 const PIECE_PAGES: usize = 256;
@@ -126,7 +126,9 @@ impl Draft {
         }
         let aside = draft.lengths.keys().map(Suffix::as_str).filter(|suffix| is_aside(suffix));
         aside.for_each(|suffix| change.remove_file(suffix));
-        (change.alarm_ms, change.name) = (Some(head.alarm_ms), head.name);
+        let page = draft.lengths.keys().find(|suffix| suffix.as_str() == PROMISE).map(|it| draft.path(it));
+        let page = node.env.offload(|| page.map(fs::read).transpose()).await.map_err(unwritable)?;
+        (change.alarm_ms, change.name) = (Some(promise::own_alarm(&head, page.as_deref())), head.name);
         object.commit(change).map_err(|_| HistoryError::NotHere)
     }
 }

@@ -103,19 +103,13 @@ impl History {
     }
 
     /// Carries out the promise of an object that its holder has let go of, unless it has been written since.
-    /// A promise that can never be kept is dropped, since its object could not be served again otherwise.
+    /// After an error the promise stands, so the state that the object wanted to be rid of is never served again.
     pub async fn keep_promise(&self, object: Arc<OpenObject>, dir: &Path) -> Result<()> {
         let (place, (head, _)) = ((object.shard(), object.key()), object.shape());
         let promised = object.promise().and_then(|bytes| PastState::from_bytes(&bytes));
+        let promised = promised.ok_or_else(|| HistoryError::Damaged("its promise is unreadable".into()))?;
         drop(object);
-        let (unless_changed, same) = (Some(head.checksum), PastState { present: head.clone(), head });
-        match self.replace(&[(place, promised.unwrap_or(same.clone()))], unless_changed, dir).await {
-            Err(cause) if cause.is_lasting() => {
-                tracing::error!(object = %place.1, %cause, "an object was not restored to the bookmark that it chose");
-                self.replace(&[(place, same)], unless_changed, dir).await.map(drop)
-            }
-            outcome => outcome.map(drop),
-        }
+        self.replace(&[(place, promised)], Some(head.checksum), dir).await.map(drop)
     }
 
     async fn replace(

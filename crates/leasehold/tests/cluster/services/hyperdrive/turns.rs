@@ -1,7 +1,7 @@
 //! MySQL sessions that take turns on few connections.
 
 use futures::future::join_all;
-use leasehold_testbed::Launch;
+use leasehold_testbed::{Launch, expected_failure};
 
 use super::Shop;
 
@@ -28,6 +28,16 @@ async fn a_mysql_session_takes_its_statements_settings_and_last_id_to_its_next_c
         let refusal = shop.app.get("/turns").await.ok().text();
         assert!(refusal.contains("has been lent to another client"), "{refusal}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lastval_gives_what_a_default_drew_on_an_earlier_connection() {
+    let shop = with_reuse("mariadb").await;
+    shop.limit(1).await;
+    let answers = shop.app.get("/drawn").await.ok().json();
+    let (drawn, told) = (&answers[0], &answers[1]);
+    assert!(drawn == 1 && (told == drawn || told == "refused" || told.is_null()), "{answers}");
+    expected_failure("gave NULL", async { assert!(!told.is_null(), "it gave NULL") }).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
