@@ -3,10 +3,11 @@
 //     node examples/kill-owner.js [LEASEHOLD] [CLUSTER_FILE]
 
 import { spawnSync } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { basename } from "node:path";
 
-const [leasehold = "target/release/leasehold", file = ".leasehold/cluster.json"] = process.argv.slice(2);
+const BUILT = "target/release/leasehold";
+const [leasehold = existsSync(BUILT) ? BUILT : "leasehold", file = ".leasehold/cluster.json"] = process.argv.slice(2);
 
 const question = ["object", "--cluster", file, "--namespace", "tickets/SeatMap", "--name", "opening-night", "--json"];
 const answer = spawnSync(leasehold, question, { encoding: "utf8" });

@@ -31,7 +31,8 @@ pub struct Arguments {
 pub async fn run(Arguments { cluster, bucket, data, json }: Arguments) -> Result<()> {
     let mut findings = Vec::new();
     if cluster.is_given() {
-        let fix = "check that a node runs, and the cluster file's api_url and api_token";
+        let fix = "check that a node runs, and the cluster file's api_url and api_token; \
+                   if a private authority signed the node's certificate, name its file in SSL_CERT_FILE";
         let client = cluster.read()?.client()?;
         let (answer, sales) = tokio::join!(client.get(&["checkup"]), try_sales(&client));
         findings = match answer.map_err(anyhow::Error::from) {
