@@ -21,6 +21,7 @@ mod refusal;
 mod resolve;
 mod routing;
 mod tally;
+mod unframed;
 mod unsent;
 
 use std::sync::{
@@ -207,8 +208,8 @@ impl Ingress {
         let refusal = answer.as_ref().err().copied();
         let mut response = answer.unwrap_or_else(IntoResponse::into_response);
         if let Some(accepted) = accepted {
-            // Cores that are short go to answering.
-            if !self.admission.is_delayed() {
+            // Cores that are short go to answering. In HTTP/1.0, only its length shows that an answer is whole.
+            if !self.admission.is_delayed() && protocol != Version::HTTP_10 {
                 accepted.compress(&mut response, tally.tenant.as_ref().map(|tenant| tenant.id));
             }
             accepted.apply(&mut response);

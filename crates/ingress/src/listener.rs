@@ -39,6 +39,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     limits::{MAX_HEADER_BYTES, MAX_URL_BYTES},
     refusal::Refusal,
+    unframed::Unframed,
 };
 
 /// For a new connection to finish its handshake and send a whole request head.
@@ -247,10 +248,12 @@ impl Listeners {
             Some(turn) => turn.hold(stream, Purpose::Lasting).await?,
             None => Held::from(stream),
         };
-        let stream = Counted(stream.with(place.clone()), place.clone());
+        let unframed = Unframed::default();
+        let stream = Counted(stream.map(|own| unframed.guard(own)).with(place.clone()), place.clone());
         let handle = move |connection, mut request: Request<Body>| {
             request.extensions_mut().insert(place.clone());
-            handle(connection, request)
+            let (version, unframed) = (request.version(), unframed.clone());
+            handle(connection, request).inspect(move |answer| unframed.note(version, answer))
         };
         match tls {
             Some(tls) => {

@@ -7,6 +7,7 @@ pub mod forwarding;
 mod hosts;
 mod loops;
 mod settings;
+mod unframed;
 
 use std::{net::SocketAddr, time::Duration};
 
