@@ -11,11 +11,20 @@ use std::{
 
 use anyhow::Context;
 use leasehold_storage::PAGE_BYTES;
-use rusqlite::{Connection, OptionalExtension, functions::FunctionFlags};
+use rusqlite::{Connection, OptionalExtension, functions::FunctionFlags, limits::Limit};
 
 /// A schema from workerd may use these, and our SQLite is built without them.
 const MATHEMATICS: &str = "acos acosh asin asinh atan atan2 atanh ceil ceiling cos cosh degrees exp floor ln log log10 log2 mod pi \
                            pow power radians sin sinh sqrt tan tanh trunc";
+
+/// Those of workerd's `SQLITE_POLICY_LIMITS` that apply as a schema is read.
+const SCHEMA_LIMITS: [(Limit, i32); 5] = [
+    (Limit::SQLITE_LIMIT_SQL_LENGTH, 100_000),
+    (Limit::SQLITE_LIMIT_COLUMN, 100),
+    (Limit::SQLITE_LIMIT_EXPR_DEPTH, 100),
+    (Limit::SQLITE_LIMIT_COMPOUND_SELECT, 5),
+    (Limit::SQLITE_LIMIT_FUNCTION_ARG, 127),
+];
 
 /// What a database says about its object.
 #[derive(Default)]
@@ -41,6 +50,9 @@ pub fn prepare(original: &Path, copy: &Path) -> anyhow::Result<Facts> {
         }
     }
     check(copy)?;
+    read_schema(copy).context(
+        "its schema is past workerd's limits, such as 100 columns, 100 KB for a statement or 5 terms in a UNION",
+    )?;
     let database = Connection::open(copy)?;
     database.execute_batch("PRAGMA synchronous = OFF; PRAGMA trusted_schema = OFF")?;
     // SQLite takes an empty file for an empty database, and reads the missing end of a page as zeros.
@@ -104,6 +116,15 @@ fn check(file: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// workerd reads the whole schema before any query, so one entry that is past its limits would fail them all.
+fn read_schema(file: &Path) -> rusqlite::Result<()> {
+    let database = Connection::open(file)?;
+    for (limit, most) in SCHEMA_LIMITS {
+        database.set_limit(limit, most)?;
+    }
+    database.prepare("SELECT name FROM sqlite_schema").map(drop)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -117,6 +138,31 @@ mod tests {
         let rows = "CREATE TABLE plans (rate, part AS (1 / (1 - sqrt(rate))) NOT NULL); INSERT INTO plans VALUES (4)";
         database.execute_batch(rows).unwrap();
         prepare(&original, &copy).unwrap();
+    }
+
+    #[test]
+    fn a_schema_is_refused_just_past_each_limit() {
+        fn list(count: usize, item: &str, between: &str) -> String {
+            Vec::from_iter((0..count).map(|number| item.replace('#', &number.to_string()))).join(between)
+        }
+        type OfSize = fn(usize) -> String;
+        let schemas: [(usize, OfSize); 5] = [
+            (100, |count| format!("CREATE TABLE t ({})", list(count, "c#", ","))),
+            (100_000, |bytes| format!("CREATE TABLE t (c DEFAULT '{}')", "x".repeat(bytes - 29))),
+            (5, |count| format!("CREATE VIEW v AS {}", list(count, "SELECT #", " UNION "))),
+            (100, |depth| format!("CREATE VIEW v AS SELECT {}", list(depth, "#", "+"))),
+            (127, |count| format!("CREATE VIEW v AS SELECT max({})", list(count, "#", ","))),
+        ];
+        for (most, schema) in schemas {
+            let [within, past] = [most, most + 1].map(|size| {
+                let folder = tempfile::tempdir().unwrap();
+                let [original, copy] = ["original", "copy"].map(|name| folder.path().join(name));
+                Connection::open(&original).unwrap().execute_batch(&schema(size)).unwrap();
+                prepare(&original, &copy).err().map(|error| format!("{error:#}"))
+            });
+            assert_eq!(within, None);
+            assert!(past.is_some_and(|it| it.contains("past workerd's limits")), "{:.60}", schema(most));
+        }
     }
 
     #[test]
