@@ -140,7 +140,7 @@ impl Ingress {
         let mut ray = HeaderValue::try_from(&id).expect("hexadecimal is plain text");
         // It never repeats, and would only push other headers out of HTTP/2's table.
         ray.set_sensitive(true);
-        let (mut attempt, mut visit) = (None, None);
+        let (mut attempt, mut visit, mut is_site) = (None, None, false);
         let protocol = request.version();
         let mut accepted = Some(Accepted::by(request.headers()));
         let may_upgrade = request.headers().contains_key(UPGRADE);
@@ -171,7 +171,7 @@ impl Ingress {
             };
             self.member.check_up_to_date(whose).await.map_err(|_| Refusal::OutOfDate)?;
             let destination = find()?;
-            let is_site = matches!(destination, Destination::Site(_));
+            is_site = matches!(destination, Destination::Site(_));
             let overrun =
                 limits::limit_body(&mut request, if is_site { usize::MAX } else { limits::MAX_BODY_BYTES })?;
             let response = match destination {
@@ -221,7 +221,12 @@ impl Ingress {
         if let Some(tenant) = &tally.tenant
             && !matches!(refusal, Some(Refusal::Overloaded { .. } | Refusal::TooManyConnections))
         {
-            count_use(leasehold_model::Tally::of(tenant.id), place, &mut response);
+            let used = leasehold_model::Tally::of(tenant.id);
+            // A site's is an operation of its service. As a request too, it would make functions look cheap.
+            if !is_site {
+                used.add_request();
+            }
+            count_egress(used, place, &mut response);
         }
 
         let (status, took) = (response.status().as_u16(), tally.start.elapsed());
@@ -258,12 +263,11 @@ impl Ingress {
     }
 }
 
-fn count_use(
+fn count_egress(
     tally: &'static leasehold_model::Tally,
     place: Option<Arc<listener::Place>>,
     response: &mut Response<Body>,
 ) {
-    tally.add_request();
     match place.filter(|_| response.status() == StatusCode::SWITCHING_PROTOCOLS) {
         Some(place) => _ = place.socket_tally.set(tally),
         None => {

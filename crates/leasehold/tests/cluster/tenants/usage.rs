@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use leasehold_testbed::{
-    Account, Dev, Fleet, Launch, Minio, Script, api_result, client, eventually, exchange, fails,
+    Account, App, Dev, Fleet, Launch, Minio, Script, api_result, client, eventually, exchange, fails,
     reqwest::Method, succeeds,
 };
 use serde_json::{Value, json};
@@ -48,6 +48,22 @@ async fn usage_is_exact_and_outlives_its_nodes_and_its_tenant() {
     fails(fleet.run(&["usage", "--tenant=nobody"]).await, "there is no tenant");
     fails(fleet.run(&["usage", "--since=1h", "--until=2h"]).await, "must start before it ends");
     fails(fleet.run(&["usage", "--since=100d"]).await, "at most 93 days");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_to_the_s3_api_is_an_operation_and_no_functions_request() {
+    let cluster = Dev::nodes(1).start().await;
+    let app = cluster.deploy(script(&cluster.account).await).await;
+    let s3 = App::new(&app.host.replacen("shop", "r2-storage", 1), vec![app.address()]);
+    assert!(s3.get("/files/logo").await.status.is_client_error());
+    app.get("/page").await.ok();
+    // An answer's bytes are counted after its request.
+    let has_page = |row: &Value| {
+        row["operations"]["r2"] == 1 && row["requests"] != 0 && row["egress_bytes"].as_u64() > Some(1000)
+    };
+    let row =
+        eventually("both are saved", async || Some(total(&cluster.account).await).filter(has_page)).await;
+    assert_eq!(row["requests"], 1, "{row}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
