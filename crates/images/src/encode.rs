@@ -109,5 +109,25 @@ fn webp(picture: &Picture, quality: f32) -> Result<Vec<u8>> {
         encoder.add_frame(AnimFrame::from_rgba(frame, width, height, at_ms));
         at_ms = at_ms.saturating_add_unsigned(*delay_ms);
     }
-    Ok(encoder.try_encode().map_err(|error| failed(&error))?.to_vec())
+    let mut file = encoder.try_encode().map_err(|error| failed(&error))?.to_vec();
+    end_animation_at(&mut file, at_ms.unsigned_abs());
+    Ok(file)
+}
+
+/// The encoder can't be told when the last frame ends, and gives it the others' mean delay.
+fn end_animation_at(file: &mut [u8], end_ms: u32) {
+    const DELAY_IN_CHUNK: usize = 20;
+    const LONGEST_DELAY_MS: u32 = 0xff_ffff;
+    let number_at = |at: usize| file.get(at..)?.first_chunk().copied().map(u32::from_le_bytes);
+    let (mut chunk, mut delays) = (12, Vec::new());
+    while let Some(length) = number_at(chunk + 4) {
+        if file[chunk..].starts_with(b"ANMF") {
+            delays.push(chunk + DELAY_IN_CHUNK);
+        }
+        chunk += 8 + (length as usize).next_multiple_of(2);
+    }
+    let Some(last) = delays.pop() else { return };
+    let earlier_ms = delays.into_iter().filter_map(number_at).map(|it| it & LONGEST_DELAY_MS);
+    let delay_ms = earlier_ms.fold(end_ms, u32::saturating_sub).min(LONGEST_DELAY_MS);
+    file[last..last + 3].copy_from_slice(&delay_ms.to_le_bytes()[..3]);
 }

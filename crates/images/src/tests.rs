@@ -132,15 +132,15 @@ fn a_photograph_is_turned_upright_and_its_colors_become_srgb() {
 
 #[test]
 fn an_animation_keeps_its_frames() {
-    let frame = |color| {
-        Frame::from_parts(RgbaImage::from_pixel(8, 8, color), 0, 0, Delay::from_numer_denom_ms(70, 1))
+    let frame = |(color, ms)| {
+        Frame::from_parts(RgbaImage::from_pixel(8, 8, color), 0, 0, Delay::from_numer_denom_ms(ms, 1))
     };
     let mut file = Vec::new();
-    GifEncoder::new(&mut file).encode_frames([RED, BLUE, RED].map(frame)).unwrap();
+    GifEncoder::new(&mut file).encode_frames([(RED, 70), (BLUE, 70), (RED, 3000)].map(frame)).unwrap();
     let (_, made) = convert(&file, json!([{ "width": 4 }]), "image/webp").unwrap();
     let frames = WebPDecoder::new(Cursor::new(made)).unwrap().into_frames().collect_frames().unwrap();
     let facts = frames.iter().map(|frame| (frame.buffer().width(), frame.delay().numer_denom_ms()));
-    assert_eq!(Vec::from_iter(facts), [(4, (70, 1)); 3]);
+    assert_eq!(Vec::from_iter(facts), [70, 70, 3000].map(|ms| (4, (ms, 1))));
 }
 
 #[test]

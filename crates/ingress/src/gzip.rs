@@ -46,7 +46,7 @@ pub(crate) fn is_worthwhile(response: &Response<Body>) -> bool {
         && response.body().size_hint().upper().or_else(length).is_none_or(|bytes| bytes >= LEAST_BODY_BYTES)
         && header(CONTENT_TYPE).is_some_and(is_text)
         // These describe the bytes as they are.
-        && !["content-range", "content-md5", "content-digest", "repr-digest", "trailer"]
+        && !["content-range", "content-md5", "content-digest", "repr-digest", "digest", "trailer"]
             .into_iter()
             .any(|name| response.headers().contains_key(name))
 }

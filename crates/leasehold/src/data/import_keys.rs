@@ -18,7 +18,7 @@ use super::{
     ids::read_text,
     keys::{Key, Keys},
     meter::{megabytes, shown},
-    values::{KEYS_FILE, Line},
+    values::{KEYS_FILE, Line, sha256_of},
 };
 
 const KEYS_AT_ONCE: usize = 64;
@@ -26,13 +26,20 @@ const KEYS_AT_ONCE: usize = 64;
 const MOST_IDLE_ROUNDS: u32 = 3;
 
 fn read_line(folder: &Path, text: &str, head_from_json: HeadFromJson) -> Result<(Key, PathBuf)> {
-    let Line { key: name, file, expires_ms, metadata } = serde_json::from_str(text)?;
+    let Line { key: name, file, expires_ms, metadata, sha256 } = serde_json::from_str(text)?;
     let is_inside = Path::new(&file).components().all(|part| matches!(part, Component::Normal(_)));
     ensure!(is_inside, "{file:?} is not a path inside the export");
     let facts = fs::metadata(folder.join(&file)).with_context(|| format!("cannot read {file}"))?;
     ensure!(facts.is_file(), "{file:?} is not a file");
     let head = head_from_json(&name, metadata.as_deref(), facts.len());
     let head = head.map_err(|why| anyhow!("key {name:?}: {why}"))?;
+    if let Some(listed) = sha256 {
+        let found = sha256_of(&folder.join(&file)).with_context(|| format!("cannot read {file}"))?;
+        ensure!(
+            found == listed,
+            "key {name:?}: {file} has changed since the export; if that is meant, remove the line's sha256"
+        );
+    }
     Ok((Key { name, head, expires_ms, size: facts.len() }, folder.join(file)))
 }
 

@@ -7,19 +7,19 @@ use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, HashMap, HashSet},
     fs::{self, File},
-    io::{self, BufWriter, Write},
+    io::{self, BufWriter, Read, Write},
     path::Path,
     pin::pin,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
 use leasehold_backup::Source;
-use leasehold_model::{NamespaceId, ObjectId};
+use leasehold_model::{Digest, NamespaceId, ObjectId};
 use leasehold_services::{Layout, StoredKey, StoredPartition};
 use leasehold_storage::Fault;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use sha2::{Digest, Sha256};
+use sha2::{Digest as _, Sha256};
 
 use super::Resolved;
 
@@ -50,6 +50,16 @@ pub struct Line {
     pub file: String,
     pub expires_ms: Option<u64>,
     pub metadata: Option<Box<RawValue>>,
+    /// Of its file. An import checks it if it is there.
+    pub sha256: Option<Digest>,
+}
+
+pub fn sha256_of(file: &Path) -> io::Result<Digest> {
+    let (mut file, mut hash, mut piece) = (File::open(file)?, Sha256::new(), [0; 16 << 10]);
+    while let length @ 1.. = file.read(&mut piece)? {
+        hash.update(&piece[..length]);
+    }
+    Ok(Digest(hash.finalize().into()))
 }
 
 pub struct Values<'a> {
@@ -58,8 +68,8 @@ pub struct Values<'a> {
     folder: &'a Path,
     /// By partition.
     lines: RefCell<BTreeMap<ObjectId, Vec<Line>>>,
-    /// Every file that was begun, with the stored body that it is a whole copy of, if any.
-    files: RefCell<HashMap<String, Option<String>>>,
+    /// Every file that was begun, with the stored body that it is a whole copy of, if any, and that one's hash.
+    files: RefCell<HashMap<String, Option<(String, Digest)>>>,
     bytes: Cell<u64>,
 }
 
@@ -82,11 +92,13 @@ impl<'a> Values<'a> {
         fs::create_dir_all(self.folder.join("values")).map_err(unwritten)?;
         let (lines, damaged) = (RefCell::new(Vec::new()), RefCell::new(BTreeMap::new()));
         let each = async |stored: StoredKey| {
-            let file = format!("values/{}", leasehold_model::Digest(Sha256::digest(&stored.key).into()));
+            let file = format!("values/{}", Digest(Sha256::digest(&stored.key).into()));
             let (key, expires_ms, metadata) =
                 (stored.key.clone(), stored.expires_ms, self.metadata(&stored.head));
             match self.write_value(&file, stored).await {
-                Ok(()) => lines.borrow_mut().push(Line { key, file, expires_ms, metadata }),
+                Ok(sha256) => {
+                    lines.borrow_mut().push(Line { key, file, expires_ms, metadata, sha256: Some(sha256) })
+                }
                 Err(fault) => drop(damaged.borrow_mut().insert(key, fault.damage()?)),
             }
             Ok(())
@@ -105,19 +117,25 @@ impl<'a> Values<'a> {
         head_as_json(head)
     }
 
-    async fn write_value(&self, name: &str, stored: StoredKey) -> Result<(), Fault> {
+    /// Gives the hash of what was read from the bucket.
+    async fn write_value(&self, name: &str, stored: StoredKey) -> Result<Digest, Fault> {
         let body = stored.files.first().map(|file| file.key.clone());
         let earlier = self.files.borrow_mut().insert(name.to_owned(), None).flatten();
-        if body.is_none() || earlier != body {
-            let mut file = File::create(self.folder.join(name)).map_err(unwritten)?;
-            let mut pieces = pin!(self.source.value(stored));
-            while let Some(piece) = pieces.try_next().await? {
-                file.write_all(&piece).map_err(unwritten)?;
-                self.bytes.update(|bytes| bytes + piece.len() as u64);
+        let sha256 = match earlier {
+            Some((earlier, sha256)) if body.as_ref() == Some(&earlier) => sha256,
+            _ => {
+                let mut file = File::create(self.folder.join(name)).map_err(unwritten)?;
+                let (mut pieces, mut hash) = (pin!(self.source.value(stored)), Sha256::new());
+                while let Some(piece) = pieces.try_next().await? {
+                    file.write_all(&piece).map_err(unwritten)?;
+                    hash.update(&piece);
+                    self.bytes.update(|bytes| bytes + piece.len() as u64);
+                }
+                Digest(hash.finalize().into())
             }
-        }
-        self.files.borrow_mut().insert(name.to_owned(), body);
-        Ok(())
+        };
+        self.files.borrow_mut().insert(name.to_owned(), body.map(|body| (body, sha256)));
+        Ok(sha256)
     }
 
     /// Writes the list, and returns how many keys it has.

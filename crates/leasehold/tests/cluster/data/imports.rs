@@ -68,6 +68,12 @@ async fn kv_r2_and_d1_come_back_with_all_their_metadata_and_a_bad_export_changes
         std::fs::write(&list, format!("{lines}{line}")).unwrap();
         fails(import("kv", "kv").await, why);
     }
+    std::fs::write(&list, &lines).unwrap();
+    let value = list.with_file_name("values").read_dir().unwrap().next().unwrap().unwrap().path();
+    let whole = std::fs::read(&value).unwrap();
+    std::fs::write(&value, "damaged").unwrap();
+    fails(import("kv", "kv").await, "has changed since the export");
+    std::fs::write(&value, whole).unwrap();
     std::fs::write(&list, "").unwrap();
     assert!(printed(&import("kv", "kv").await).contains("has 0 keys, and values/ has 3 files"));
     let expired = r#"{"key":"b","file":"names.json","expires_ms":1}"#;

@@ -33,6 +33,7 @@ async fn only_long_text_is_compressed_and_only_for_those_who_accept_it() {
         ("/?content-type=text/event-stream", "gzip"),
         ("/?cache-control=public,no-transform", "gzip"),
         ("/?content-encoding=identity", "gzip"),
+        ("/?digest=md5", "gzip"),
     ] {
         let reply = get(path, accepted).await;
         assert!(
