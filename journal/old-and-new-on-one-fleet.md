@@ -53,7 +53,7 @@ A full machine still had 0.5 of its 4 cores idle, while its work waited 70 ms fo
 
 ### A store that is full
 
-The second and third runs of 4d06d312 collapsed for another reason than the old build's. The robbed store had no idle core for 75 to 80 of 90 seconds. The leader's own small puts there still took under a second, so it blamed the nodes whose logs had stalled for 6 s, and ended 11 and 3 leases.
+The second and third runs of 4d06d312 collapsed for another reason than the old build's. The robbed store had no idle core for 75 to 80 of 90 seconds. The leader blames a node for a stalled log if its own small puts to that store take under a second. So it ended 11 and 3 leases.
 All were that store's writers. Their logs then had to be sealed on the same store, which took up to 34 s, and their clients' retries filled the region. The old build met the same store with a third fewer puts, and lost no node to it.
 
 So a cure made it worse. The leader could see that all the stalled logs share a bucket. But a rack that is cut off from its store looks the same, and must lose its shards within 15 s. We changed nothing, and it is a known issue.
