@@ -9,6 +9,9 @@
 //! That is too soon for a node whose cores stay full. Its refusals take cores from its answers, and the crowd that they
 //! leave would keep it overloaded after the load has fallen. So while it is *pressed*, the wait grows with the square of
 //! the time. journal/no-collapse.md has the figures.
+//!
+//! A failover's backlog presses the heirs too, but it ends by itself. Those that were sent away for longer would only be stalled
+//! beside idle nodes: see journal/the-lower-peak.md.
 
 use std::collections::HashMap;
 
@@ -28,8 +31,10 @@ const SECONDS_AN_EXCESS: f64 = 4.0;
 const LONGEST_RETRY_SECONDS: f64 = 30.0;
 /// A delayed node is pressed while it refuses one request for so many that it answers. Fewer cost it little.
 const ANSWERS_A_REFUSAL: f64 = 4.0;
-/// Pressure adds nothing for this long, since a failover or an opening is over by then.
+/// Pressure adds nothing for this long, since an opening is over by then.
 const PASSING_SECONDS: f64 = 4.0;
+/// After a failover it doesn't count for the rest of the 15 s for which a lost node's objects may stall.
+const BACKLOG_TICKS: u32 = 120;
 /// What is kept of the counts at each tick, so that they are about a second's.
 const FADING: f64 = 0.9;
 
@@ -39,11 +44,19 @@ pub(super) struct Throttle<Key = Lane> {
     all: Counts,
     is_pressed: bool,
     failovers: u64,
+    /// How many of [`BACKLOG_TICKS`] are left.
+    backlog_ticks: u32,
 }
 
 impl<Key> Default for Throttle<Key> {
     fn default() -> Self {
-        Self { held: HashMap::new(), all: Counts::default(), is_pressed: false, failovers: 0 }
+        Self {
+            held: HashMap::new(),
+            all: Counts::default(),
+            is_pressed: false,
+            failovers: 0,
+            backlog_ticks: 0,
+        }
     }
 }
 
@@ -128,12 +141,15 @@ impl<Key: Name> Throttle<Key> {
     pub fn note_failovers(&mut self, count: u64) {
         if std::mem::replace(&mut self.failovers, count) != count {
             self.held.values_mut().for_each(|held| (held.ticks, held.pressed_seconds) = (0, 0.0));
+            self.backlog_ticks = BACKLOG_TICKS;
         }
     }
 
     pub fn tick(&mut self, is_delayed: bool) {
         self.is_pressed = is_delayed && self.all.excess() > 1.0 / ANSWERS_A_REFUSAL;
-        let pressure = TICK.as_secs_f64() * if self.is_pressed { 1.0 } else { -1.0 };
+        self.backlog_ticks = self.backlog_ticks.saturating_sub(1);
+        let pressure =
+            TICK.as_secs_f64() * if self.is_pressed && self.backlog_ticks == 0 { 1.0 } else { -1.0 };
         let most_pressed = (LONGEST_RETRY_SECONDS * PASSING_SECONDS).sqrt();
         self.all.fade();
         self.held.retain(|_, held| {
@@ -221,6 +237,16 @@ mod tests {
             last.1
         });
         assert_eq!(seconds, [3, 1, 3]);
+    }
+
+    #[test]
+    fn a_failovers_backlog_keeps_clients_away_for_long_only_once_it_has_outlasted_the_promised_stall() {
+        let seconds = [100, 160, 300].map(|ticks| {
+            let mut entry = Entry { is_delayed: true, ..Entry::default() };
+            entry.throttle.note_failovers(1);
+            entry.after(ticks, 350).1
+        });
+        assert!(matches!(seconds, [..=3, ..=4, 29..=30]), "{seconds:?}");
     }
 
     #[test]
