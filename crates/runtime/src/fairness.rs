@@ -41,6 +41,8 @@ pub(crate) struct Fairness {
     whole: Duration,
     /// The processes' CPU time in a tick that makes the node busy. The node itself adds about half.
     busy: Duration,
+    /// As of the last tick.
+    is_busy: AtomicBool,
     /// When the node was last busy, for as long as threads are patient.
     last_busy: Mutex<Option<Instant>>,
     pub is_overloaded: AtomicBool,
@@ -71,6 +73,7 @@ impl Fairness {
             heavy: TICK * cores.max(2) as u32 / 4,
             whole: TICK * cores as u32,
             busy: TICK * cores as u32 * 2 / 5,
+            is_busy: false.into(),
             last_busy: Mutex::default(),
             is_overloaded: false.into(),
             records: Mutex::default(),
@@ -138,6 +141,7 @@ impl Fairness {
         let is_heavy = |record: &Record| record.heavy.is_some_and(|heavy| now - heavy < HEAVY_FOR);
         let anyone_to_yield_to = !records.values().all(is_heavy);
         records.values_mut().for_each(|record| record.gives_way = anyone_to_yield_to && is_heavy(record));
+        self.is_busy.store(all_cpu > self.busy, Relaxed);
         let mut last_busy = self.last_busy.lock();
         let is_overloaded = self.is_overloaded.load(Relaxed);
         *last_busy = (all_cpu > self.busy || is_overloaded)
@@ -148,6 +152,11 @@ impl Fairness {
 }
 
 impl Runtimes {
+    /// Whether the node's own work has just taken about three fifths of its cores, or more.
+    pub fn is_busy(&self) -> bool {
+        self.pool.launcher.fairness.is_busy.load(Relaxed)
+    }
+
     /// The share of the cores that the tenant's processes have just used, with those of all lighter tenants.
     /// So it is small only if holding back all such tenants would free little.
     ///

@@ -128,16 +128,14 @@ impl Routing {
     }
 
     pub(super) fn would_do(&self, favour: Favour, target: &Target, is_crowded: bool) -> bool {
-        let (runtimes, delay) = (&self.runtimes, self.runtimes.core_delay());
+        let runtimes = &self.runtimes;
         favour.is_within(&Means {
-            wait: delay.wait(),
+            delay: runtimes.core_delay(),
+            is_busy: runtimes.is_busy(),
             is_crowded,
             is_warm: runtimes.is_warm(target.version),
             is_starting: runtimes.is_starting(target.version),
-            can_spare_a_start: delay.wait() < Delay::TARGET
-                && !runtimes.is_starting_any()
-                && runtimes.has_room()
-                && self.can_start(target),
+            can_spare_a_start: !runtimes.is_starting_any() && runtimes.has_room() && self.can_start(target),
         })
     }
 

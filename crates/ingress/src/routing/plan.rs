@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use leasehold_model::Delay;
 use serde::{Deserialize, Serialize};
 
 use super::delays::Lag;
@@ -27,18 +28,23 @@ impl Favour {
 
 /// What a node knows of itself when it is asked for a favour.
 pub(super) struct Means {
-    pub wait: Duration,
+    pub delay: Delay,
+    pub is_busy: bool,
     pub is_crowded: bool,
     pub is_warm: bool,
     pub is_starting: bool,
+    /// It has the memory for one, and is starting no other.
     pub can_spare_a_start: bool,
 }
 
 impl Favour {
     pub fn is_within(self, means: &Means) -> bool {
+        // A node that is nearly full has many moments of calm, and no cores for a start. journal/the-lower-peak.md has the trace.
+        let is_nearly_full = means.is_busy && means.delay.is_high;
+        let is_idle = means.can_spare_a_start && means.delay.wait() < Delay::TARGET && !is_nearly_full;
         !means.is_crowded
-            && means.wait < Duration::from_millis(self.under_ms)
-            && (means.is_warm || self.may_start && (means.is_starting || means.can_spare_a_start))
+            && means.delay.wait() < Duration::from_millis(self.under_ms)
+            && (means.is_warm || self.may_start && (means.is_starting || is_idle))
     }
 }
 
@@ -78,19 +84,40 @@ mod tests {
 
     #[test]
     fn a_favour_is_done_only_by_a_node_that_is_better_off() {
-        let wait = Duration::from_millis(2);
-        let idle =
-            || Means { wait, is_crowded: false, is_warm: false, is_starting: false, can_spare_a_start: true };
+        let delay = Delay { micros: 2000, is_high: false };
+        let idle = || Means {
+            delay,
+            is_busy: false,
+            is_crowded: false,
+            is_warm: false,
+            is_starting: false,
+            can_spare_a_start: true,
+        };
         let all = [
             idle(),
             Means { can_spare_a_start: false, ..idle() },
             Means { can_spare_a_start: false, is_starting: true, ..idle() },
             Means { can_spare_a_start: false, is_warm: true, ..idle() },
             Means { is_warm: true, is_crowded: true, ..idle() },
-            Means { is_warm: true, wait: 10 * wait, ..idle() },
+            Means { is_warm: true, delay: Delay { micros: 20_000, is_high: true }, ..idle() },
         ];
         let done = |favour: Favour| all.each_ref().map(|means| u8::from(favour.is_within(means)));
         assert_eq!(done(Favour { under_ms: 15, may_start: true }), [1, 0, 1, 1, 0, 0]);
         assert_eq!(done(Favour::IF_WARM), [0, 0, 0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn a_node_that_is_nearly_full_starts_nothing_in_a_moment_of_calm() {
+        let does_it = |(millis, is_high, is_busy, is_warm): (u32, _, _, _)| {
+            let delay = Delay { micros: millis * 1000, is_high };
+            let (is_crowded, is_starting, can_spare_a_start) = (false, false, true);
+            let means = Means { delay, is_busy, is_crowded, is_warm, is_starting, can_spare_a_start };
+            Favour::IF_IDLE.is_within(&means)
+        };
+        assert!(!does_it((4, true, true, false)));
+        assert!(!does_it((12, true, false, false)));
+        assert!(does_it((4, true, true, true)), "it has the process");
+        assert!(does_it((4, true, false, false)), "its machine is only uneven");
+        assert!(does_it((4, false, true, false)), "it keeps up");
     }
 }
