@@ -357,14 +357,14 @@ impl Member {
 
     /// Hands every shard to other nodes, and leaves the cluster for good. Routing keeps working.
     ///
-    /// It fails if no coordinator answers for some seconds. Stopping then is like any crash.
+    /// It fails if no coordinator answers for some seconds, and no straggler is left to wait for. Stopping then is like any crash.
     pub async fn drain(&self) -> Result<(), Unavailable> {
         let shared = &self.shared;
         shared.wish.send_replace(Intent::Drain);
         let outcome = tokio::select! {
             biased;
             () = until(&shared.has_left, |left| *left) => Ok(()),
-            () = shared.link.lost_for(3 * SUSPICION) => Err(Unavailable),
+            () = self.until_drain_is_in_vain() => Err(Unavailable),
         };
         if let Some(follower) = &shared.follower
             && shared.env.timeout(3 * SUSPICION, follower.leave()).await.is_err()
@@ -372,6 +372,22 @@ impl Member {
             tracing::warn!("other nodes' last writes are still in this node's journal; keep its data folder");
         }
         outcome
+    }
+
+    /// Stragglers need no leader, and their work would end with this process. But in an outage of the store they never leave.
+    async fn until_drain_is_in_vain(&self) {
+        let is_lost = || self.shared.link.lost_for(3 * SUSPICION);
+        is_lost().await;
+        let have_left = async {
+            while self.incarnation().is_some_and(|(_, storage)| storage.has_stragglers()) {
+                is_lost().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = have_left => {}
+            () = self.shared.link.lost_for(shards::LONGEST_STRAGGLING) => {}
+        }
     }
 
     /// Answers a control message from a peer.

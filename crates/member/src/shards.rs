@@ -23,7 +23,7 @@ use super::{Heirs, MOST_OF_A_GROUP, Shared, View, Workload};
 /// The least time that an heir gets to start processes, while the owner still serves.
 const WARM_UP: Duration = Duration::from_millis(200);
 /// A node that stops forces its stragglers out within this.
-const LONGEST_STRAGGLING: Duration = Duration::from_secs(45);
+pub(super) const LONGEST_STRAGGLING: Duration = Duration::from_secs(45);
 
 struct MapOwners(Map);
 

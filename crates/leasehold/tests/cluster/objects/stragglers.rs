@@ -223,6 +223,28 @@ async fn work_outlasts_a_second_move() {
 }
 
 #[tokio::test]
+async fn a_drain_that_loses_its_leader_waits_for_its_stragglers() {
+    let office = Office::with(2).await;
+    let leaver = office.owner_after(&[]).await;
+    let app = office.through(office.other_than(&[leaver]));
+    let lives = begin_payments(&app).await;
+    office.empty(leaver).await;
+    // Its heir has adopted every shard that has a straggler.
+    join_all((0..DESKS).map(|desk| call(&app, format!("/{desk}/add")))).await;
+    call(&app, "/ledger/state").await;
+    let leader = &office.fleet.coordinators[0].process;
+    leader.pause();
+    // A drain with no stragglers gives up after 3.6 s.
+    let has_ended = timeout(Duration::from_secs(6), leaver.process.ended()).await.is_ok();
+    assert!(!has_ended, "it stopped with payments unfinished");
+    confirm_payments(&app, &lives).await;
+    leaver.process.ended().await;
+    leader.resume();
+    assert_all_paid(&app).await;
+    office.assert_nothing_was_cut();
+}
+
+#[tokio::test]
 async fn a_deploy_waits_for_old_code_that_has_stayed_behind_a_move() {
     let office = Office::with(2).await;
     let leaver = office.owner_after(&[]).await;
