@@ -154,6 +154,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Listing objects, importing keys, and a node that is starting](listing-and-importing.md)
 - [Trying to break access, pacing, trust, certificates and history](testing-new-mechanisms.md)
 - [A manual for tasks](the-manual.md)
+- [An operator's week, with only the manual](an-operators-week.md)
 - [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 
 ## Speed
@@ -177,6 +178,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [workerd's share of a request](workerds-share.md)
 - [What a quiet process costs](quiet-processes.md)
 - [Can a request be much cheaper?](cheaper-requests.md)
+- [The lower peak on three nodes](the-lower-peak.md)
 - [Where the services were quick, and where slow](services-speed.md)
 - [One D1 database, service bindings and other calls](sharing-a-d1-turn.md)
 
