@@ -26,5 +26,6 @@ Telling whether a `Request`'s body is in memory takes the length from a stream t
 
 **A mark that is new.** The retry asks the code that runs now, and not the code that had the first attempt, so a deploy that adds a mark can repeat a call which unmarked code began (`a_mark_that_a_deploy_adds…`). We found no cheap cure.
 A first attempt that carries the condition must be sent again when the object says no, which breaks the stub's order. An object that says "marked" as it starts can't when its node dies first, which is the usual case for a retry. What is left is to store each version's marks, and have the node name the versions that may have run.
+A later look added one more way, and rejected it: to retry nothing across a deploy. That gives up the retry in every deploy for the sake of the one that adds a mark, and when a node dies the caller still can't tell which version ran.
 
 **Tests.** `only_a_marked_call_is_sent_again_when_its_node_dies`, `only_a_marked_call_of_another_function_is_sent_again_when_a_deploy_cuts_it`.

@@ -23,6 +23,14 @@ If such a facet loses a turn, the process ends before anything that may follow f
 
 The library used to hand its notices to any isolate that asked. They name the function's objects, which a stranger's code must not learn, so only the first asker now gets them.
 
+A loaded facet's `waitUntil` work is still cut by a deploy, with no line in the log. Three mends were thought through, and none was built:
+
+| Way | Why not |
+| --- | --- |
+| Count it in the entry module that named Workers get, and ask them in each look | An unnamed Worker's stub belongs to one request, so no look can reach it. One Worker's work would also count for every object with facets |
+| Take work that can't be seen for background work | Each move would then close the hibernatable sockets of every object with facets |
+| Log each reset of an object with facets | The line couldn't say whether anything was cut |
+
 ## Wrong guesses
 
 - **That unloading a name frees its memory.** 800 loads in one request still had the process killed, and so did 1,255 in one object. A stub holds its isolate until it is collected, and a small heap seldom is.
