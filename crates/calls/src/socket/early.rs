@@ -31,6 +31,7 @@ pub async fn listen(
         return Ok((started, None));
     }
     let (mut call, place, _returning) = take_seat(node, started, entry).ok_or(NOT_KEPT)?;
+    leasehold_model::pause_point("socket-seated-early").await;
     // An entry that has hung up has its turn early too, and gives it back at once.
     let _turn =
         node.joins.take_turn(call.key(), entry.peek(|frames| (!frames.is_empty()).then_some(()))).await;

@@ -118,11 +118,14 @@ impl Stay<'_> {
         self.grant.state.lock().straggling = Some(Straggling::begin(&self.node.stragglers, since));
         let time_a_look = async {
             if self.is_in_use() {
+                let asked = Instant::now();
                 _ = timeout(ASK_PATIENCE, self.grant.work(self.host(), Duration::ZERO)).await;
-                self.grant.note_backlog(since.elapsed());
+                self.grant.note_backlog(asked.elapsed());
             }
         };
         let send_off = async {
+            // A socket that is still on its way from the last move would close, if it has been sent anything here.
+            _ = timeout(self.time_to_straggle().min(WORK_PATIENCE), self.guests.until_returned()).await;
             tokio::join!(self.reach_heir(), time_a_look);
             self.grant.send_off(self.host(), since + self.time_to_straggle());
         };

@@ -102,13 +102,13 @@ impl Objects {
                 return None;
             }
             state.process = Some(visit.placement().host().files_to_keep.clone());
-            state.expected.remove(&id);
+            let is_last_back = state.expected.remove(&id).is_some() && state.expected.is_empty();
             state.seats.remove(&id);
             state.joined.insert(id.clone(), wire);
             if state.joined.len() == Crowd::LARGE {
                 visit.grant.grew.notify_one();
             }
-            if is_first {
+            if is_first || is_last_back {
                 guests.changed.notify_waiters();
             }
         }

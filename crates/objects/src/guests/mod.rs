@@ -80,7 +80,7 @@ impl Tally {
 #[derive(Default)]
 pub struct Guests {
     state: Mutex<State>,
-    /// The first has come, one is left at most, or the stay has reached another [`Stage`].
+    /// The first has come, the last is back, one is left at most, or the stay has reached another [`Stage`].
     changed: Notify,
     /// Each socket that its client has closed holds it once more.
     closed: Arc<()>,
@@ -137,6 +137,11 @@ impl Guests {
 
     pub async fn until_any(&self) {
         self.until(|| !self.is_empty()).await;
+    }
+
+    /// Resolves once each from its last process has been joined again, or given up.
+    pub async fn until_returned(&self) {
+        self.until(|| self.state.lock().expected.is_empty()).await;
     }
 
     async fn until(&self, holds: impl Fn() -> bool) {
@@ -215,7 +220,9 @@ impl Guests {
     }
 
     pub fn give_up_expected(&self) -> Vec<String> {
-        std::mem::take(&mut self.state.lock().expected).into_keys().collect()
+        let absent = std::mem::take(&mut self.state.lock().expected);
+        self.changed.notify_waiters();
+        absent.into_keys().collect()
     }
 
     /// Waits for their last frames to pass the gate, which refuses any once the shard is released.

@@ -3,7 +3,9 @@
 use std::time::Instant;
 
 use futures::{SinkExt, StreamExt, stream};
-use leasehold_testbed::{Fleet, PATIENCE, Treatment, WebSocket, tungstenite::Message};
+use leasehold_testbed::{
+    Fleet, Launch, PATIENCE, Pauses, Signal, Treatment, WebSocket, tungstenite::Message,
+};
 use tokio::{io::AsyncWriteExt, time::timeout};
 
 use super::*;
@@ -152,6 +154,40 @@ async fn a_crowd_misses_no_broadcast_through_deploys_and_a_drain() {
         app.get("/a/announce/0").await.ok();
     };
     tokio::join!(end, disturb, join_all(sockets.iter_mut().map(listen)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_room_whose_shard_moves_again_stays_until_its_crowd_has_returned() {
+    const CROWD: usize = 30;
+    let pauses = Pauses::default();
+    // A drain stands in for any move, so it does not wait for work first.
+    let launch = || Launch::default().env("LEASEHOLD_FLAW", "drains-at-once");
+    let mut fleet = Fleet::steady(1, vec![launch()]).await;
+    fleet.deploy(stages(1)).await.get_when_served("/a/about/0").await;
+    fleet.add_node(pauses.of(launch())).await.ready().await;
+    // The entry is in another region, so it is the last heir.
+    fleet.add_node(launch().env("LEASEHOLD_REGION", "far")).await.ready().await;
+    let [first, second, entry] = [0, 1, 2].map(|node| &fleet.nodes[node]);
+    let app = App::new(&fleet.app("stages").host, vec![entry.address; 3]);
+    let mut sockets = join(&fleet, &app, CROWD, &["plain"]).await;
+    let mut announce = async || all_hear(&mut sockets, &app.get("/a/announce/0").await.ok().text()).await;
+
+    let returns = pauses.hold("socket-seated-early");
+    first.terminate().await;
+    returns.reached().await;
+    announce().await;
+    second.process.signal(Signal::TERM);
+    eventually("its shards have left", async || fleet.shards_of(entry).await.filter(|it| *it == 256)).await;
+    // A room that did not wait would leave in under a second.
+    let moved = Instant::now();
+    while moved.elapsed() < Duration::from_secs(3) {
+        announce().await;
+    }
+    drop(returns);
+    second.process.ended().await;
+    announce().await;
+    let about = app.get("/a/about/0").await.json();
+    assert!(about["sockets"] == CROWD && about["closes"] == json!([]), "{about}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
