@@ -28,6 +28,9 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 /// JavaScript heap. So a process with this many instances is given no more, if that can be helped.
 const CROWDED: usize = 1000;
 
+/// A process with objects is behind once it is measured to be this busy, whatever its estimate. Its objects can't be
+/// spread as requests can, and on a busy machine it has to wait for its core as well.
+const BUSY_PERCENT: u32 = 50;
 /// Stateless processes that are each this busy are behind.
 const HOT_PERCENT: u32 = 75;
 /// If one fewer would leave each at most this busy, one goes.
@@ -100,9 +103,14 @@ impl Runner {
         self.instances().saturating_sub(CROWDED)
     }
 
+    /// By how many percent of a core it is busier than new objects should find it.
+    pub(super) fn overwork(&self) -> u32 {
+        self.started().map_or(0, |it| it.life().load_percent.load(Relaxed).saturating_sub(BUSY_PERCENT))
+    }
+
     fn needs_a_core(&self, now: Instant) -> bool {
         match self.hosts_objects() {
-            true if self.is_in_long_turn() => true,
+            true if self.is_in_long_turn() || self.overwork() > 0 => true,
             true => self.crowding() == 0 && (self.is_starting() || !self.backlog.wait(now).is_zero()),
             false => self.serving().is_some_and(|it| it.life().load_percent.load(Relaxed) >= HOT_PERCENT),
         }

@@ -78,7 +78,9 @@ impl Runtimes {
             purpose.filter(|it| can_grow || crew.runners.iter().any(|runner| runner.takes(Some(*it))));
 
         let company = |runner: &Runner| if purpose == Some(Purpose::Heavy) { runner.seats() } else { 0 };
-        let is_behind = |runner: &Runner| runner.is_in_long_turn() || runner.backlog.is_behind(now);
+        let is_behind = |runner: &Runner| {
+            runner.is_in_long_turn() || runner.overwork() > 0 || runner.backlog.is_behind(now)
+        };
         let will_do = |runner: &Runner| match purpose {
             _ if runner.is_filled() && pool.can_add_heap(tenant.id, &crew.runners, runner) => false,
             _ if !can_grow => true,
@@ -87,7 +89,7 @@ impl Runtimes {
         };
         let rank = |it: &Runner| {
             let heap_percent = if it.is_filled() { (it.heap_share() * 100.0) as u32 } else { 0 };
-            let wait = (it.is_in_long_turn(), it.backlog.wait(now));
+            let wait = (it.is_in_long_turn(), it.backlog.is_behind(now), it.overwork(), it.backlog.wait(now));
             (heap_percent, company(it), is_short && it.must_grow(), it.crowding(), wait)
         };
         let best = (crew.runners.iter().filter(|runner| runner.takes(purpose)))
