@@ -279,9 +279,7 @@ impl Leader {
         let mut balancer = std::mem::take(&mut self.balancer);
         let mut fleet = self.fleet(now);
         fleet.evacuate();
-        if !balancer.shares_cores {
-            fleet.meet_crowds();
-        }
+        let stepping = if balancer.shares_cores { Vec::new() } else { fleet.meet_crowds() };
         let Schedule { settling, loads_known, .. } = &self.schedule;
         let is_early =
             !self.unreached_newcomers(now).is_empty() && now < settling.began + SETTLE * BURST_LIMIT;
@@ -289,6 +287,7 @@ impl Leader {
         let lagging = if is_settled { balancer.plan(&mut fleet) } else { Vec::new() };
         let moves = fleet.moves;
         self.balancer = balancer;
+        stepping.into_iter().for_each(|group| self.weights.note_step(now, group));
         lagging.into_iter().for_each(|node| self.delays.note_lag(now, node));
         moves.into_iter().for_each(|planned| self.recall(now, planned));
     }

@@ -12,7 +12,7 @@ pub(super) const TARGET: f32 = Delay::TARGET.as_secs_f32();
 /// A wait for cores moves shards only once it is this far over the bar. A move slows both of its nodes for seconds,
 /// and leaves the taker fuller.
 pub(super) const TOLERATED: f32 = TARGET;
-/// How long slowness takes to become usual.
+/// How long a wait takes to become usual.
 const HABIT: Duration = Duration::from_secs(10);
 /// A machine that was slow is likely to be so again for minutes.
 const REMEMBERED: Duration = Duration::from_secs(300);
@@ -31,6 +31,7 @@ struct Reported {
     processors: Option<u64>,
     is_starting: bool,
     cores: Wait,
+    usual_wait: Option<f32>,
     /// The part of that which its load doesn't explain.
     slowness: Wait,
     usual_slowness: Option<f32>,
@@ -60,12 +61,14 @@ impl Delays {
             let (before, busy) = (before.unwrap_or_default(), measured.used() / measured.cores);
             new.is_starting = measured.starting_cpu > STARTING * measured.cores;
             new.cores = before.cores.then(measured.delay.wait().as_secs_f32());
-            new.usual_slowness = before.usual_slowness;
+            (new.usual_wait, new.usual_slowness) = (before.usual_wait, before.usual_slowness);
+            if !new.is_starting {
+                follow(&mut new.usual_wait, new.cores.last, now - before.at);
+            }
             // A full node's delay may be anything, on any machine.
             if busy < FULL && !new.is_starting {
                 new.slowness = before.slowness.then((new.cores.last - delay_at(busy)).max(0.0));
-                let (usual, period) = (new.usual_slowness.get_or_insert(new.slowness.last), now - before.at);
-                *usual += period.div_duration_f32(period + HABIT) * (new.slowness.last - *usual);
+                follow(&mut new.usual_slowness, new.slowness.last, now - before.at);
             }
             for (group, used) in measured.groups.iter().filter(|(_, used)| !used.wait.is_zero()) {
                 let wait = before.processes.get(group).copied().unwrap_or_default();
@@ -104,9 +107,9 @@ impl Delays {
         self.nodes.get(&node).is_some_and(|it| it.is_starting)
     }
 
-    /// Whether work waits there far too long, whatever it does elsewhere.
-    pub(super) fn is_swamped(&self, node: Incarnation) -> bool {
-        self.nodes.get(&node).is_some_and(|it| it.cores.last > bar_beside(TARGET))
+    /// Its wait for cores: now, or as it usually is if that is longer. The fullest node has calm moments.
+    pub(super) fn lately(&self, node: Incarnation) -> f32 {
+        self.nodes.get(&node).map_or(0.0, |it| it.cores.last.max(it.usual_wait.unwrap_or(0.0)))
     }
 
     fn for_cores(&self, node: Incarnation) -> f32 {
@@ -141,6 +144,12 @@ impl Delays {
     pub fn lagged(&self) -> impl DoubleEndedIterator<Item = Incarnation> {
         self.lagged_until.keys().copied()
     }
+}
+
+/// Moves what is usual toward a reading that has lasted this long.
+fn follow(usual: &mut Option<f32>, reading: f32, period: Duration) {
+    let usual = usual.get_or_insert(reading);
+    *usual += period.div_duration_f32(period + HABIT) * (reading - *usual);
 }
 
 fn bar_among(nodes: &[Incarnation], delay: impl Fn(Incarnation) -> f32) -> f32 {

@@ -35,6 +35,16 @@ struct Surge {
     first_seen_by: Incarnation,
     believed_from: Tick,
     until: Tick,
+    steps: Option<Steps>,
+}
+
+/// The times that a surge has been spread.
+#[derive(Clone, Copy)]
+struct Steps {
+    first: Tick,
+    last: Tick,
+    /// The most requests a second that one was planned for.
+    asked: f32,
 }
 
 /// One node's share of a group, as parts of its cores.
@@ -54,7 +64,7 @@ impl Needs {
             // CPU alone may be a blip, which the node's next report will show.
             let watched_for = if growth > 1.0 { MEASURING } else { SUSPICION };
             let believed_from = if has_queue && growth > 1.0 { now } else { now + watched_for };
-            let new = Surge { first_seen_by: node, believed_from, until: now };
+            let new = Surge { first_seen_by: node, believed_from, until: now, steps: None };
             let surge = self.surges.entry(group).or_insert(new);
             (surge.believed_from, surge.until) = (surge.believed_from.min(believed_from), now + CATCHING_UP);
         } else if self.surges.get(&group).is_some_and(|it| it.first_seen_by == node && now < it.believed_from)
@@ -90,6 +100,20 @@ impl Needs {
         self.surges.get(&group).is_some_and(|surge| (surge.believed_from..surge.until).contains(&now))
     }
 
+    pub fn note_step(&mut self, now: Tick, group: GroupId, asked: f32) {
+        if let Some(surge) = self.surges.get_mut(&group).filter(|_| !self.coming.contains(&group)) {
+            let steps = surge.steps.get_or_insert(Steps { first: now, last: now, asked });
+            (steps.last, steps.asked) = (now, steps.asked.max(asked));
+        }
+    }
+
+    /// A surge lasts for as long as requests go unanswered, which more nodes may not mend. So each step waits as long
+    /// as all before it have taken, unless the crowd has outgrown them.
+    pub fn may_step(&self, now: Tick, group: GroupId, asked: f32) -> bool {
+        let steps = self.surges.get(&group).and_then(|surge| surge.steps);
+        steps.is_none_or(|it| now - it.last >= it.last - it.first || asked > SURGE * it.asked)
+    }
+
     /// Whether it has announced a sale that has yet to open.
     pub fn is_coming(&self, group: GroupId) -> bool {
         self.coming.contains(&group)
@@ -103,5 +127,31 @@ impl Needs {
     pub fn crowded(&self, now: Tick) -> impl Iterator<Item = GroupId> {
         let surging = self.surges.keys().filter(move |group| self.is_surging(now, **group));
         surging.chain(self.announced.keys()).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds at which a surge that never ends is spread, if it asks every other second.
+    fn steps(asked_at: impl Fn(u64) -> f32) -> Vec<u64> {
+        let (mut needs, group, mut steps) = (Needs::default(), GroupId(0), Vec::new());
+        for second in (0..80).step_by(2) {
+            let now = Tick::default() + Duration::from_secs(second);
+            let reading = Reading { usual: 0.5, used: 0.5, growth: 2.0, has_queue: true };
+            needs.report(now, Incarnation([1; 8]), group, reading);
+            if needs.may_step(now, group, asked_at(second)) {
+                needs.note_step(now, group, asked_at(second));
+                steps.push(second);
+            }
+        }
+        steps
+    }
+
+    #[test]
+    fn a_lasting_surge_is_spread_ever_less_often_unless_its_crowd_grows() {
+        assert_eq!(steps(|_| 1000.0), [0, 2, 4, 8, 16, 32, 64]);
+        assert_eq!(steps(|second| if second < 20 { 1000.0 } else { 2000.0 }), [0, 2, 4, 8, 16, 20, 40]);
     }
 }

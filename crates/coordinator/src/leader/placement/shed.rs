@@ -19,6 +19,9 @@ const MARGIN: f32 = 1.5;
 /// A step ends once it has this part of what the donor's groups use. Each object that leaves costs the donor milliseconds,
 /// and one that has no cores to spare would stall all its callers for seconds. The next step may also prove needless.
 const STEP: f32 = 0.25;
+/// A node whose wait for cores is this many times the bar has more than it can do, whatever its CPU shows. One that
+/// other programs have robbed shows only the little that they leave it.
+const SWAMPED: f32 = 5.0;
 /// Shards that use fewer cores have no callers to suffer from a delay.
 const IN_USE: f32 = 0.002;
 
@@ -39,6 +42,8 @@ impl Fleet<'_> {
         let (tally, region, slowness) =
             (&self.tallies[&donor], self.region_of(donor), self.delays.slowness(donor));
         let (level, cores, base, kept) = (region.level, tally.cores, tally.base, (1.0 - STEP) * tally.cpu);
+        let (bar_for_load, is_swamped) =
+            (region.bar_for_load(), self.delays.lately(donor) > SWAMPED * region.bar);
         let intolerable = (slowness - TOLERATED / MARGIN).max(0.0);
         let goal = busy_at(self.bar(donor) / MARGIN - intolerable);
         let mut groups = self.groups_in_use(donor);
@@ -65,9 +70,9 @@ impl Fleet<'_> {
             let parts = if is_slow { (cpu / piece).ceil() as usize } else { 1 };
             let needs = Vec::from_iter(shards.iter().map(|shard| self.need(*shard)));
             for piece in cut(&shards, &needs, parts.clamp(1, shards.len())) {
-                if let Some(taker) =
-                    self.taker(donor, piece, slowness + delay_at(self.tallies[&donor].busy()))
-                {
+                let by_load = delay_at(self.tallies[&donor].busy());
+                let (their_delay, is_overloaded) = (slowness + by_load, is_swamped || by_load > bar_for_load);
+                if let Some(taker) = self.taker(donor, piece, their_delay, is_overloaded) {
                     self.give(Reason::Shed, donor, taker, piece.to_vec());
                 }
             }
@@ -96,7 +101,7 @@ impl Fleet<'_> {
             goes
         });
         if going > IN_USE
-            && let Some(taker) = self.taker(donor, &shards, f32::INFINITY)
+            && let Some(taker) = self.taker(donor, &shards, f32::INFINITY, true)
         {
             self.give(Reason::Split, donor, taker, shards);
         }
@@ -112,12 +117,17 @@ impl Fleet<'_> {
     }
 
     /// The node on which these shards of one group would wait least while it takes them up, if that is clearly less than they do.
-    fn taker(&self, donor: Incarnation, shards: &[ShardId], their_delay: f32) -> Option<Incarnation> {
+    fn taker(
+        &self,
+        donor: Incarnation,
+        shards: &[ShardId],
+        their_delay: f32,
+        is_overloaded: bool,
+    ) -> Option<Incarnation> {
         let (group, need) = (shards.first()?.group(), shards.iter().map(|it| self.need(*it)).sum::<f32>());
         let may_merge = self.holders(group).len() > self.group_width
             || shards.len() < self.share(donor, group).shards as usize;
         // Emptying a slow machine takes cores from the region, which only one with prompt nodes can spare.
-        let is_overloaded = delay_at(self.tallies[&donor].busy()) > self.region_of(donor).bar_for_load();
         let most = (their_delay / MARGIN).min(if is_overloaded { self.bar(donor) } else { TARGET });
         let outlook = |node: Incarnation| {
             let tally = &self.tallies[&node];

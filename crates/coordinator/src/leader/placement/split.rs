@@ -5,7 +5,11 @@ use std::ops::Range;
 use leasehold_control::Span;
 use leasehold_model::{GroupId, Incarnation, ShardId};
 
-use super::{BUSY, FULL, Fleet, GAIN, HOT, HOT_GROUP, Reason, least};
+use super::{
+    BUSY, FULL, Fleet, GAIN, HOT, HOT_GROUP, Reason,
+    delays::{TARGET, bar_beside},
+    least,
+};
 
 /// A group gets nodes for this many times its need, since its handlers' cost grows too, and heirs start cold.
 const HEADROOM: f32 = 1.5;
@@ -45,13 +49,15 @@ impl Sharer {
 
 impl Fleet<'_> {
     /// Spreads each group whose crowd, present or announced, is too much for one of its nodes. It waits only
-    /// for the group's own last move to show.
-    pub fn meet_crowds(&mut self) {
+    /// for the group's own earlier steps. Returns the groups that take one.
+    pub fn meet_crowds(&mut self) -> Vec<GroupId> {
+        let mut stepping = Vec::new();
         for group in Vec::from_iter(self.unmet.keys().copied()) {
             // A silent owner's callers go unanswered too, which more nodes would not mend.
             let is_heard = |node| self.fit.iter().chain(&self.last_resorts).any(|it| it.incarnation == node);
             let mut runs = self.map.holdings.runs(Span::of_group(group));
             if self.usages.is_group_resting(self.now, group)
+                || !self.weights.may_step(self.now, group)
                 || !runs.all(|(_, held)| !held.leaving && held.owner.is_some_and(is_heard))
             {
                 continue;
@@ -71,11 +77,10 @@ impl Fleet<'_> {
             if !donors.is_empty() {
                 let mut takers = self.allowed(group, &self.fit, false);
                 takers.retain(|node| !self.is_strained(*node) && !self.unreached.contains(node));
-                // When a whole region's load jumps, every group seems to have a crowd, and smoothed figures show room.
-                takers.retain(|node| self.weights.needs.is_coming(group) || !self.delays.is_swamped(*node));
-                self.spread(group, &donors, takers, level);
+                stepping.extend(self.spread(group, &donors, takers, level).then_some(group));
             }
         }
+        stepping
     }
 
     /// Evens the donors' parts of a group out with those of the takers that have some, and with as many more
@@ -91,7 +96,10 @@ impl Fleet<'_> {
         if self.usages.is_catching_up(self.now, group, || self.pool(group)) {
             return false;
         }
-        takers.retain(|node| !donors.contains(node));
+        // In a full region every group seems to have a crowd, and by smoothed CPU some node always has room.
+        let longest_wait =
+            if self.weights.needs.is_coming(group) { f32::INFINITY } else { bar_beside(TARGET) };
+        takers.retain(|node| !donors.contains(node) && self.delays.lately(*node) <= longest_wait);
         let mut sharers = self.sharers(group, donors.iter().copied().chain(takers), region_level);
         let gain = if self.holders(group).len() == 1 { FIRST_GAIN } else { GAIN };
         let (level, moves) = (level_of(&sharers, sharers.iter().map(|it| it.has).sum()), self.moves.len());

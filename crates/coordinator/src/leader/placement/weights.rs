@@ -133,6 +133,15 @@ impl Weights {
         if self.needs.announced(group).is_some() { 1.0 } else { self.demand.rise(group) }
     }
 
+    /// Notes that the group is being spread for its crowd.
+    pub fn note_step(&mut self, now: Tick, group: GroupId) {
+        self.needs.note_step(now, group, self.demand.asked(group));
+    }
+
+    pub(super) fn may_step(&self, now: Tick, group: GroupId) -> bool {
+        self.needs.is_coming(group) || self.needs.may_step(now, group, self.demand.asked(group))
+    }
+
     pub fn has_surge(&self) -> bool {
         self.needs.has_surge()
     }

@@ -32,6 +32,8 @@ pub(super) struct Traffic {
     pub starting: BTreeMap<Incarnation, f32>,
     /// A shard with nine tenths of its group's calls, which wait for its process.
     pub swamped: Option<ShardId>,
+    /// The seconds that work waits on each node for other programs, which its size doesn't show.
+    waits: BTreeMap<Incarnation, f32>,
     /// Nodes of 0.5.0 don't.
     pub tells_delay: bool,
     pub shares_processors: bool,
@@ -74,6 +76,7 @@ impl Traffic {
             stolen: BTreeMap::new(),
             starting: BTreeMap::new(),
             swamped: None,
+            waits: BTreeMap::new(),
             tells_delay: true,
             shares_processors: false,
         }
@@ -153,7 +156,7 @@ impl Traffic {
     pub fn delay(&self, node: Incarnation, measured: &Measured) -> f32 {
         let stolen = self.stolen.get(&node).copied().unwrap_or(0.0);
         let busy = ((measured.used() + measured.starting_cpu) / (self.cores * (1.0 - stolen))).min(0.99);
-        0.003 * busy / (1.0 - busy) + 0.045 * stolen
+        0.003 * busy / (1.0 - busy) + 0.045 * stolen + self.waits.get(&node).unwrap_or(&0.0)
     }
 
     /// Each is up to a tenth off, and none shows more than the node's cores.
@@ -312,6 +315,38 @@ fn nothing_moves_when_every_node_is_full_and_a_new_node_is_then_used() {
         let new = world.join("a", 1)[0];
         world.run(30.0);
         assert!(world.shards_of(new) > 0);
+    }
+}
+
+#[test]
+fn a_crowd_is_not_spread_to_full_nodes_for_their_calm_moments() {
+    let mut world = World::with_tenants(30, 1);
+    world.traffic = Some(Traffic::none());
+    for second in 0..50 {
+        let (traffic, full) =
+            (world.traffic.as_mut().unwrap(), (0..30).filter(|node| second < 10 || *node != second % 30));
+        traffic.waits = full.map(|node| (World::nth(node), 0.03)).collect();
+        traffic.rates.extend((second == 10).then(|| (GroupId(0), vec![2000.0])));
+        world.run(1.0);
+    }
+    assert_eq!(world.owners(GroupId(0)).len(), 1);
+    world.traffic.as_mut().unwrap().waits.clear();
+    world.run(30.0);
+    assert!(world.owners(GroupId(0)).len() > 1);
+}
+
+/// Any group would take another node past the target.
+#[test]
+fn in_a_busy_region_a_robbed_node_sheds_only_once_it_is_swamped() {
+    for (wait, sheds) in [(0.03, false), (1.0, true)] {
+        let mut world = World::with_tenants(6, 36);
+        let rates = world.map().homes.keys().map(|group| (*group, vec![160.0])).collect();
+        world.traffic = Some(Traffic { rates, ..Traffic::none() });
+        world.run(30.0);
+        let (robbed, before) = (World::nth(2), world.shards_of(World::nth(2)));
+        world.traffic.as_mut().unwrap().waits.insert(robbed, wait);
+        world.run(6.0);
+        assert_eq!(world.shards_of(robbed) < before, sheds, "at {wait} s");
     }
 }
 
