@@ -65,8 +65,12 @@ async fn a_move_that_is_ordered_while_another_waits_gets_a_wait_of_its_own() {
     let orders = [("first", "order/promised/5000"), ("second", "order/promised/20000")];
     for (app, (tenant, order)) in apps.iter().zip(orders) {
         carts(app, order).await;
+        let owned = async || fleet.shards_of(&fleet.nodes[0]).await.unwrap();
+        let before = owned().await;
         fleet.run(&["sale", "announce", "shop", "--tenant", tenant, "--in=1m", "--rate=10000"]).await;
-        eventually("a move is ordered", async || (moving().await > 0).then_some(())).await;
+        // It may be over before the command has ended.
+        let is_ordered = async || moving().await > 0 || owned().await < before;
+        eventually("a move is ordered", async || is_ordered().await.then_some(())).await;
     }
     eventually("the moves are made", async || (moving().await == 0).then_some(())).await;
     let are_paid = async || carts(&apps[1], "state").await.iter().all(|cart| cart["state"] == "paid");
