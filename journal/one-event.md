@@ -117,7 +117,7 @@ The price is 0.1 to 0.2 s for the last of 100,000. With no annex we saw none: on
 ### What is left
 
 - **The first 10 s miss,** with a write p99 of 430 ms. The event begins on one node, and is split while its rooms fill. The 112 sockets closed in a run with three splits in that time. We suppose that a room moved twice, and they had yet to return from the first move.
-  A room no longer changes process while any are returning, but a split doesn't wait for that.
+  A room no longer changes process while any are returning, and [since then](#a-full-region-went-on-splitting) it waits for them after a split too.
 - **A join costs about 4 ms:** 1.2 in the handler, 1 in the room and most of the rest in nodes. So the nodes were 81% busy late in the joins, and the last receiver then took 1.5 s.
 - **Annexes take 1.3 of the 4.4 cores** that the steady state needs. A higher limit on open files would spare that.
 
@@ -174,3 +174,25 @@ What stands in the way:
 4. **The tail with idle cores.** At a third of the size, the slowest writes waited between nodes and for the store. We guess that they met an update's 11,000 packets in a node's one tunnel, and did not check it.
 
 A wrong guess: three nodes on loopback had met every target at a tenth of the size, and we expected thirty to do the same.
+
+## A full region went on splitting
+
+The leader's log of run 2 has a step every 2.0 to 2.5 s for 80 s. In run 1 single shards went back and forth among five nodes. Polls were timing out, so the group's surge never ended, and its need was scaled up by all that went unanswered.
+[The leader's mend](uneven-machines.md#a-full-region) is in which nodes may take shards, and how often.
+
+**A second move does close a returning crowd.** With 30 sockets held on their way back from one move, another closed all 30 with 1012. The room had sent them a frame, which waits in its process until they are joined.
+"Keep a room whose shard has moved until its sockets have returned" has it serve on as a straggler until they are back or given up, for 30 s at most. With it none closed, in 20 runs beside other load.
+
+| Instead | Why not (on paper) |
+| --- | --- |
+| Owners report their returning sockets, and the leader spares those shards | The report is a second late, and a drain can't spare any |
+| A shard rests for a fixed time after a move | A return takes from milliseconds to many seconds |
+
+| Promise | Risk | What holds it |
+| --- | --- | --- |
+| The seven invariants | None. It is an ordinary straggler, which is sent off later | |
+| A drain ends, and a node with a fault lets go | Sockets never return | The wait is within the straggler's own time, which is nothing on an unfit node. Absent sockets are given up after 4 to 8 s |
+| A deploy ends old code | The room waits | A retired process sends its objects off by itself. So a second *deploy* still closes returning sockets |
+
+**That may not be all of the 306,000.** Nodes also logged ten resets of objects with background work, each of which closes all of a room's sockets, though nine came after the load's end. A room that is being joined all the time,
+in a full process, may be forced out too. No fleet has run one event since.

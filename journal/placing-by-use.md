@@ -86,7 +86,7 @@ So no rule came near to acting. What the timer and the weighing cost was not mea
 
 ## What is left
 
-- **A process that is full of short calls still gets new objects,** since its backlog is guessed at 250 µs a call. On borrowed machines a call took 0.7 to 1 ms, and one such process set a region's slowest 1%. Going by its measured load was not tried.
+- **A process that is full of short calls still gets new objects,** since its backlog is guessed at 250 µs a call. On borrowed machines a call took 0.7 to 1 ms, and one such process set a region's slowest 1%. It [now goes by its measured load](uneven-machines.md#a-hot-shops-process) too.
 - **An object's first long turns stall the objects that already run beside it.** They can't leave, since that needs their process's thread. `a_small_objects_long_transaction_stalls_no_other_object` is still expected to fail.
 - A cache in a module's variable that takes half of the heap looks like objects' memory. Its function then gets a process for each new object, up to 32.
 - Turns under 100 ms move nothing, however many there are.

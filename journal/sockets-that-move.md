@@ -68,4 +68,4 @@ until its node took it for stuck, and 12,200 closed. Now the node shuts the obje
 - We aimed at a pause of 2 s with 20,000 sockets, and missed that on a busy machine. We have no figure from a quiet one, or from a release build.
 - A [relay](bugs/relay-outlives-deploy.md) stays on its old code if it got the socket through a service binding.
 - An object may get no `webSocketClose` for a socket that couldn't follow it.
-- Sockets that are [still returning](bugs/slow-reader-closes-room.md) from one move may close at the next.
+- Sockets that are [still returning](bugs/slow-reader-closes-room.md) from one move may close at a deploy.

@@ -149,13 +149,79 @@ This is [the controller's rig](the-controller.md#twelve-real-nodes): two spells 
 | Another | 37d2e7cc | 50 | 63 | 2,064; 41 | 3,604; 389 | 0 |
 | | 2a06379a | 42 | 26 | 348; 49 | 647; 105 | 0 |
 
-In the one pair the new build is better but for one cell, and still misses 100 ms. **On the first machine it collapsed three times, and we don't know why.** No other build ran there, so shedding in steps may be the cause.
+In the one pair the new build is better but for one cell, and still misses 100 ms. **On the first machine it collapsed three times.** No other build ran there.
 In the third of those runs a step came only every 6 to 8 s, and nodes that nobody robbed were shedding too.
+
+### Why it collapsed
+
+We had suspected shedding in steps. Eight nodes of one core collapsed in the same way when other work slowed their machine, with a leader that logged every debt.
+
+**The robbed node had no taker.** Its wait rose to 4.5 s, and for 14 s nothing left it. A node counts at most 35% of its cores as taken by other programs, and this thief is a program, not a host.
+So it looked 40% busy, and was taken for a slow machine with little to do. Such a machine's groups go only to nodes that stay under 70%, and the others were at 60 to 95, with its handlers and the retries.
+They then shed for their own load, as in that third run. We infer that the first machine was slow enough for the same. We didn't get it back.
+
+"Move nothing round a full region, and relieve a swamped node in a busy one" counts a node as overloaded when it waits five times the bar. Its takers may then go up to the bar, and to 85% at most.
+**That removes one cause, and not the collapse.** Above 85% there is still no taker. And a node with 0.3 cores is near its limit from the 178 requests a second that enter there, since the rig's client ignores `/ready`.
+
+These ran in one build with switches, which was not kept. The busiest of eight nodes lost 70% of its core for 30 s, and then the next did, at 1,424 requests a second. Three runs shared a machine in each round.
+Cells are write p99 in ms from 5 s into each spell, or the requests that gave up.
+
+| | The others were 78 to 84% busy before | 51 to 57% | 50 to 53% |
+| --- | --- | --- | --- |
+| As it was | 7,930 gave up | 6,750; 1,212 | |
+| **A swamped node is overloaded** | 6,034 gave up | 1,008; 1,032 | |
+| That, and later steps shed half | 7,225 gave up | | 9,217 gave up |
+| That, and the second step sheds all | | 521 gave up | 1,120 gave up |
+| Half, and a node at four times the median lags in a slow region too | | | 7,537; 9,961, and 28 gave up |
+
+One run a cell proves little, and which shops the robbed node has differs between runs. Twelve nodes of 2 cores, with spells of 30 s, had these. Nobody gave up.
+
+| Later steps shed | Requests a second | The host took, s | Calm | First spell: 5 s; the next 25 | Second spell |
+| --- | --- | --- | --- | --- | --- |
+| A quarter, as it was | 3,812 | 1 | 31 | 672; 72 | 2,916; 135 |
+| Half | 3,812 | 1 | 30 | 803; 74 | 1,212; 365 |
+| Half | 2,400 | 167 | 29 | 737; 164 | 3,277; 623 |
+| All the rest | 2,400 | 1 | 19 | 180; 119 | 3,146; 520 |
+
+**Larger steps lost.** They empty the node sooner: with all the rest, p99 was 28 to 35 ms from the tenth second. But the step's own stall then falls after the fifth. In the leader's model of 100 machines they also lost most of the gain over going by CPU.
+So the steps stay a quarter. What misses 100 ms is the cost of leaving a node that has no cores, and no choice of steps removes that.
+
+## A full region
+
+[One event](one-event.md#a-full-region-went-on-splitting) showed it first. Then 100 machines at 500 requests a second each, whose median wait for a core was about 80 ms, had 276 splits in 60 s. Some went to a node whose mean wait was over a second.
+
+| Cause | Change |
+| --- | --- |
+| A taker of a crowd had to wait under 20 ms in its last report, and the fullest node has such moments. A split that followed from a debt had only the relative bar | Every split's takers must also be under 20 ms on average, over about 10 s. An announced sale is exempt until it opens |
+| A surge lasts while a third of the requests go unanswered, and a group could take a step every 2 s of it | Each step waits as long as all before it took, unless the crowd has grown by half. So 80 s have 7 steps, not 40 |
+
+With these and the other changes here, one run on those machines had 70 splits in that minute. [Its figures](old-and-new-on-one-fleet.md) don't tell the changes apart.
+
+We also tried 10 ms for the takers of a group that is split already. In the leader's model of one group on 30 nodes that left the busiest asked for 101 and 120% of its cores, where the old rule had 85 and 96. One limit is simpler too.
+That model never thrashed as the fleets did: it moved 24 to 69 shards in 80 s by the old rules, since its delays hardly waver.
+
+## A hot shop's process
+
+The guess below was that the pool never sees it as behind, and by the code that is so. A hot shop does get more processes, but only for having 1,000 instances in each. The first, which has the seat maps, was then refilled with carts whenever one slept.
+"Give no new objects to a process that is over half busy" goes by measured CPU. [The earlier loss](busy-processes.md) of such a rule was from two puts for a write, and objects of one node now share one.
+
+One shop with 20 seat maps ran on one node of 4 cores, for 12 measured seconds at each rate. Four runs shared a machine at a time.
+
+| New objects go elsewhere at | Write p99 at 1,823 a second, ms | The first process, % of a core | At 2,671 | The first process |
+| --- | --- | --- | --- | --- |
+| The estimate alone | 356; 385; 62 | 48 to 49 | 79; 68; 100 | 60 to 63 |
+| **50% of a core** | 52; 39; 44 | 46 to 47 | 83; 87; 118 | 55 to 56 |
+| 70% | 44; 130 | 49 to 50 | 99; 74 | 62 to 63 |
+
+It seems to end the stalls at the lower rate, and is no better, or worse, on a node that is near full. The CPU for a request didn't change. It has no test of its own.
+
+The gain is small because seat maps are most of that process's work, and they stay. Only a split moves them, and its taker had to stay under 70%, as if the donor were a slow machine. A full process now counts as an overload. We did not measure that by itself.
+On 100 machines at 250 a second, the worst place in the slowest writes was one node's part of a shop that was split already, at 730 requests a second.
 
 ## What stands in the way
 
 1. **CPU.** At 5 ms a request a node is 70% full, and every step waits. The same machines give 31 and about 100 ms at half the rate.
-2. **A hot shop's one process for objects.** In one run it had most of the slowest writes for 25 s, on a node with idle cores, and neither got a second process nor was split. The pool reckons 0.25 ms for a call, which we guess is a third of its cost here.
+2. **A hot shop's one process for objects.** In one run it had most of the slowest writes for 25 s, on a node with idle cores, and neither got a second process nor was split. The pool reckons 0.25 ms for a call, which we guess is a third of its cost here. It now [gets no new objects](#a-hot-shops-process), but those that it has don't change process.
 3. **Leaving costs the donor.** A call to a straggler waits behind the departures of objects that nobody is calling.
 4. **An opening** met 1 s in two of five runs of the changes, two of them on 14 nodes. Its crowd waits at the first owner: for its turn, and then for the object to leave. Credit was a small part, so the 5.6 s of the full size is not explained.
 
@@ -179,4 +245,6 @@ So the aim that a slow node sheds *all* its objects within 2 s is given up. No t
 | The seven invariants | None. Only when shards move, and which processes start first, has changed | |
 | A move's stall | A quiet class is cold on the heir of a small part | Its first call waits for one start |
 | A roll | An heir of 0.5.0 doesn't know the list of classes | It is asked for the whole group, as before. An owner of 0.5.0 asks for that too, but not in an urgent move |
+| An opening is met within seconds | Its takers have lately waited over 20 ms, or its surge has had many steps | A crowd that grows by half waits for no earlier step, and a node's debt still relieves it. In a region that has just been full, a split waits until the averages have fallen, which can take over 10 s |
+| Tenants' shares | A busy process brings another | Only while a core is spare and half of the memory budget is free, as for any process that is behind |
 | Too many nodes never withdraw | A node now stays out when its region turns slow | For 10 s at most, and the ring still keeps it to a quarter |

@@ -17,6 +17,6 @@
 
 **An empty message.** We had suspected that one could be lost unseen while it waited for its socket to return, since workerd counts a queue in bytes. By the same reasoning it is pending I/O, and its socket is given up. We have not run that.
 
-**Left.** If an object sends a frame and moves again before its sockets have returned from the last move, those still on their way close with 1012.
+**Left.** If an object sends a frame and is deployed again before its sockets have returned from the last move, those still on their way close with 1012. After a move of its shard it [waits for them](../one-event.md#a-full-region-went-on-splitting).
 
 **Tests.** `calls::odd_guests::a_client_that_has_stopped_reading_closes_no_other_socket`. A departed client's socket is now [ended at once](close-event-lost-in-move.md).
