@@ -156,7 +156,7 @@ In the third of those runs a step came only every 6 to 8 s, and nodes that nobod
 
 We had suspected shedding in steps. Eight nodes of one core collapsed in the same way when other work slowed their machine, with a leader that logged every debt.
 
-**The robbed node had no taker.** Its wait rose to 4.5 s, and for 14 s nothing left it. A node counts at most 35% of its cores as taken by other programs, and this thief is a program, not a host.
+**The robbed node had no taker.** Its wait rose to 4.5 s, and for 17 s nothing left it. A node counts at most 35% of its cores as taken by other programs, and this thief is a program, not a host.
 So it looked 40% busy, and was taken for a slow machine with little to do. Such a machine's groups go only to nodes that stay under 70%, and the others were at 60 to 95, with its handlers and the retries.
 They then shed for their own load, as in that third run. We infer that the first machine was slow enough for the same. We didn't get it back.
 
@@ -184,11 +184,11 @@ One run a cell proves little, and which shops the robbed node has differs betwee
 | All the rest | 2,400 | 1 | 19 | 180; 119 | 3,146; 520 |
 
 **Larger steps lost.** They empty the node sooner: with all the rest, p99 was 28 to 35 ms from the tenth second. But the step's own stall then falls after the fifth. In the leader's model of 100 machines they also lost most of the gain over going by CPU.
-So the steps stay a quarter. What misses 100 ms is the cost of leaving a node that has no cores, and no choice of steps removes that.
+So the steps stay a quarter. What misses 100 ms is the cost of leaving a node that has no cores, and none of these steps removed that. The case itself has not run on the final code.
 
 ## A full region
 
-[One event](one-event.md#a-full-region-went-on-splitting) showed it first. Then 100 machines at 500 requests a second each, whose median wait for a core was about 80 ms, had 276 splits in 60 s. Some went to a node whose mean wait was over a second.
+[One event](one-event.md#a-full-region-went-on-splitting) showed it first. Then 100 machines at 500 requests a second each, whose median wait for a core was 74 ms, had 276 splits in 60 s. Their takers waited 23 to 279 ms on average over that minute, and the median one 66.
 
 | Cause | Change |
 | --- | --- |
@@ -202,7 +202,7 @@ That model never thrashed as the fleets did: it moved 24 to 69 shards in 80 s by
 
 ## A hot shop's process
 
-The guess below was that the pool never sees it as behind, and by the code that is so. A hot shop does get more processes, but only for having 1,000 instances in each. The first, which has the seat maps, was then refilled with carts whenever one slept.
+By the code, the pool sees a process as behind only at about 4,000 calls a second, whatever they cost. A hot shop does get more processes, but only for having 1,000 instances in each. The first, which has the seat maps, was then refilled with carts whenever one slept.
 "Give no new objects to a process that is over half busy" goes by measured CPU. [The earlier loss](busy-processes.md) of such a rule was from two puts for a write, and objects of one node now share one.
 
 One shop with 20 seat maps ran on one node of 4 cores, for 12 measured seconds at each rate. Four runs shared a machine at a time.
