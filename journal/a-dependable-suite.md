@@ -233,3 +233,8 @@ None hides a loss or a wrong answer that it could find. Six ask less than they c
 | A slow machine whose takers rest | It has begun in 8 s, where it was empty in 4 or 5 | **Weaker than needed.** The takers now rest throughout, which is stricter. But the limit went from 5 or 6 s to 8 after it failed, in a model that has no noise and needs 6, and nothing says that the machine ever empties | `6 + moves.take`, and empty after 60 s |
 | By delay against by CPU alone | 0.95 for 0.9, and 75 moves for 150 | **As strict in effect.** The yardstick halved, so the late requests that it allows fell by nearly half, and so did the moves. It would not notice if both got worse together | |
 `lost_puts` now has its stricter form, and tells an object that is served with its write from one that is served without. With a preparation, seven seeds of eight served the write, and one refused.
+
+Afterwards `lost_puts` was given its stricter form, and now also tells an object that has its write from one that lacks it. That is stricter than it was before either change. The other five stricter forms were not made.
+
+The same reader saw one later change. `a_move_that_is_ordered_while_another_waits_gets_a_wait_of_its_own` now also takes shards that have left for a move that was ordered. That is **as strict** in what it asserts, since every payment must still be made.
+But the first move may be over before the second is ordered, so the overlap that the name tells of may be only between their stragglers.
