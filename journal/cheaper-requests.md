@@ -67,6 +67,6 @@ a split shop's carts are seldom in their seat map's process. Whoever builds it s
 In the third run of 455ecbb0 the cores waited 11.6 s for their host, against 1.3 s at most in the others. The 3 to 4% that [quiet processes](quiet-processes.md) save in this shape doesn't show here, among all the other changes.
 
 **Why the tail breaks two steps sooner was not found,** nor why a node's death after the climb stalls objects for 7.8 to 9.7 s, against 5.8 to 6.3. CPU at the first rate doesn't explain either.
-My guess is that nodes near their peak count as delayed, so that shards and handlers move and start cold processes. Count moves and starts in each step first. The quiet processes' changes were not tried apart at the peak.
+My guess is that nodes near their peak count as delayed, so that shards and handlers move and start cold processes. [A later trace](the-lower-peak.md) found no move, and a peak that is about level. The quiet processes' changes were not tried apart at the peak.
 
 1,660 µs is 22% below this build. Native calls would give 5 or 6, and [a guided build](the-nodes-share.md#a-profile-guided-build) about 5. I know no source for the rest that leaves functions unchanged and handlers apart from their objects.
