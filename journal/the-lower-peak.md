@@ -107,5 +107,5 @@ The runs differ by more than the changes do. The short `Retry-After` rests on th
 | Lead | Evidence |
 | --- | --- |
 | Find who starts processes after the heirs have their shards | In the third 3 s around the kill, 6d8b2ac9 made 54 to 132 starts, and 6313473 made 2 or 3. On the Xeon the extra ones were handlers. Favours don't explain them. Count starts by cause. My guess is the rule that keeps retries with their stand-in, which now ends as soon as a function has two homes |
-| Even out nodes that are nearly full | In the step that first failed, the fullest node was up to 13 points over the idlest, and the leader moved nothing. An even load is worth about one step |
+| Even out nodes that are nearly full | In the step that first failed, the fullest node was up to 12 points over the idlest, and the leader moved nothing. An even load is worth about one step |
 | Less CPU | 1.3 times needs about a fifth less. [The known sources](cheaper-requests.md#the-result-both-aims-are-missed-and-the-peak-may-have-fallen) come to a tenth |
