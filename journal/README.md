@@ -190,6 +190,7 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Three regions of 100 machines](three-regions.md)
 - [The table at full size](the-full-size-table.md)
 - [Old and new on one fleet](old-and-new-on-one-fleet.md)
+- [The last table at full size](the-last-table.md)
 
 ## Testing
 

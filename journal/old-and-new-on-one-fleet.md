@@ -61,6 +61,6 @@ So a cure made it worse. The leader could see that all the stalled logs share a 
 ### A run that was lost
 
 The run with faults and twice the capacity gave its clients 16,000 connections each, under a limit of 20,000 files. Idle connections count too, and all eight ran out in the overload and saved nothing. The tool now refuses that number.
-Its logs show only that the one client we read kept its rate through every fault, at 35,000. No answer of it was checked. Questions 3 and 4 went to the full size.
+Its logs show only that the one client we read kept its rate through every fault, at 35,000. No answer of it was checked. Questions 3 and 4 went to [the full size](the-last-table.md#faults).
 
-The last run, of all three regions, takes the faults at 105,000 a second, where stalls can still be told from overload. It then climbs to 150,000 and 300,000, and falls to 75,000. 6313473 follows on the same machines.
+The last run, of all three regions, takes the faults at 105,000 a second, where stalls can still be told from overload. It then climbs to 150,000 and 300,000, and falls to 75,000. 6313473 follows on the same machines. [The last table](the-last-table.md) has that run.

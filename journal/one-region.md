@@ -13,7 +13,7 @@ The script is rehearsed first on one machine, with 12 nodes.
 
 ## The run
 
-It was one run of b805525, held for 13 minutes. docs/scale.md has the set-up and the figures. Both questions were answered.
+It was one run of b805525, held for 13 minutes. [The figures](#the-figures) are at the end. Both questions were answered.
 
 | | 0.3.0 | b805525 |
 | --- | --- | --- |
@@ -62,3 +62,17 @@ With 4,000 MB the same crowd and kill stalled for 5.2 s, which is the failover. 
 2. Hand-overs have since become quicker, and a sale's shards leave only a full node (dd39692, 7bbbbf7, c3ad2ba). The mid-sale moves came from machines that differ and lose cores to their hosts, which one machine doesn't show. Are the spikes gone?
 
 [The run on three regions](three-regions.md) left the first open, and the answer to the second was no.
+
+## The figures
+
+100 machines like those of [the three regions](three-regions.md#the-figures) ran a third of those shops, on b805525. No request gave up at 15,000 to 50,000 a second, and write p99 was 170 to 590 ms.
+Then, beside 20,000 a second, cold functions each got a crowd of 10,000 a second over 24 seat maps, for 45 s. The opening lasts until 10 s after the crowd is whole.
+
+| Sale | The seller's write p99, ms: opening; afterwards | Target | Other tenants' write p99, ms: before; during |
+| --- | --- | --- | --- |
+| In 10 s | 2,884; 1,049 | 1,000; 100 | 162; 162 |
+| In 1 s | 4,325; 119 | 3,000; 100 | 231; 143 |
+| In 1 s, announced | 99; 467 | 100; 100 | 103; 110 |
+| In 10 s, with the region's busiest node killed at the top | 967; 811 | Nobody gives up | 106; 360 |
+
+The killed node was the busiest by CPU, and owned none of the seller's objects. Most of the slow seconds follow a move of busy objects.

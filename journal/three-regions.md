@@ -14,7 +14,7 @@ The design is for this fleet, and the load needs about 700 cores, so no smaller 
 
 ## The run
 
-It was one run of 61a36a9, and the machines were held for 24 minutes. [Scale](../docs/scale.md#three-regions) has the figures. The causes below come from logs and CPU samples, and none was reproduced.
+It was one run of 61a36a9, and the machines were held for 24 minutes. [The figures](#the-figures) are at the end. The causes below come from logs and CPU samples, and none was reproduced.
 
 | Question | Answer |
 | --- | --- |
@@ -60,3 +60,42 @@ We did not borrow the machines again to find out, as the answer would have chang
 
 So the rule that keeps a sale's shards still, which we added after the run on one region, did not end the spikes in mid-sale. The next work is on what both runs found: a full owner is slow to hand over.
 [Pacing calls for each process](bugs/backlog-cuts-pending-work.md) would keep its queue in the node, where a move can redirect it.
+
+## The figures
+
+300 virtual machines of 4 cores, in regions 60 to 80 ms apart, ran 1,800 tenants and 30,000 ticket shops, drawn by Zipf 0.99. The stores were seven MinIOs with their data in memory. Clients wait 2 s for an attempt, and give up after 15 s.
+Traffic went through tunnels on the machines' own cores, processors differ, and hosts took up to half the cores of some.
+
+This run was of 61a36a9, with an earlier form of [these commands](../docs/internals/load-testing.md#a-whole-run-on-many-machines). It made 14 million objects, and 110 million calls were checked: those of every seat map, and of one cart in 20.
+
+![Requests and each region's write p99, second by second](plots/fleet.svg)
+
+| Write p99 in ms; requests given up | East | West | North |
+| --- | --- | --- | --- |
+| 50,000 requests a second in each region, for 5 minutes | 209; 0 | 426; 3,038 | Over 15,000; 361,046 |
+| Four faults, in 110 s | 381; 1,380 | 1,491; 3,161 | Over 15,000; 1,018,822 |
+| Thirty nodes join | 287; 0 | 2,048; 664 | Over 15,000; 137,361 |
+| Thirty restart in turn | 197; 0 | 721; 1,629 | Over 15,000; 712,489 |
+| 62,000 a second in each, for 25 s | 541; 0 | 2,490; 1,227 | Over 15,000; 268,862 |
+| 73,000 | 1,040; 1,608 | 2,130; 3,966 | Over 15,000; 623,841 |
+| 87,000 | Over 15,000; 79,417 | Over 15,000; 109,445 | Over 15,000; 912,986 |
+
+In the first phase the fleet answered 148,700 requests and saved 24,200 writes a second. It answered 210,000 at most: 110 nodes have no CPU left at about 80,000.
+
+North's busiest tenants were created while its nodes were joining, and we infer that they shared groups. That no longer happens, but the run has not been repeated.
+
+| Fault | Longest stall; the target is 5 s |
+| --- | --- |
+| A node with 7,090 open objects loses power | 6.8 s |
+| One with 6,585 is paused for 20 s | 4.7 s |
+| One is cut off for 20 s | Unknown, since it was in north. It was expired after 2.8 s |
+| The leader is killed | Not measured. Another led after 0.7 s |
+
+| Unannounced crowd, in 10 s, beside that load | Write p99 in ms: first 20 s; next 20 s | Given up |
+| --- | --- | --- |
+| 10,000 a second | 1,573; 7,668. The targets are 1,000 and 100 | 4 of 349,000 |
+| [30,000](plots/opening-30k.svg), which filled its region | Over 15,000 | 22% |
+
+![The opening of the smaller sale](plots/opening-10k.svg)
+
+No healthy node was expired. Three in north were killed, having not stopped 45 s after SIGTERM.
