@@ -6,7 +6,7 @@
 
 Commit 6d8b2ac9 and then 6313473, both plain release builds, ran once each on the same 300 virtual machines of 4 cores. The three regions were 60, 70 and 80 ms apart. Each had three MinIOs of 8 cores in memory, and eight clients.
 Of 45 machines for those roles, the eight whose hosts took most in a trial became the spares. Traffic went through tunnels on the machines' own cores, processors differ, and hosts took 7 to 10% of the nodes' cores.
-It cost 573 core-hours, of which 180 went on starting the machines, and about 125 on deploying the shops twice.
+It cost 573 core-hours, of which 180 went on starting the machines, and about 120 on deploying the shops twice.
 
     leasehold-check fleet ... --tenants 1800 --functions 30000 --parallel 700 --seconds 335 \
         --load "--rate 75000 --ramp 25 --steps 90=105000,190=125000,200=150000,290=300000,310=75000 --audit-every 50 --audit-seconds 35" \
@@ -96,10 +96,10 @@ The windows leave out some bad seconds. Just after the ramp, one node of the eas
 | released | 75 | 0.84 | 1.45 | 1.85 | m332 |
 | first call answered | 152 | 1.05 | 2.00 | 9.58 | m41 |
 
-**Up to the 90%, work waits for cores that are 73% taken.** A write takes its turn on a core about ten times, and the median node's wait for one is 9 ms. The machines neither send nor use their disks much, and the stores are three quarters idle.
+**Up to the 90%, work waits for cores that are 73% taken.** By our count of its path, a write needs a turn on a core ten times or more, and the median node's wait for one is 9 ms. The machines neither send nor use their disks much, and the stores are three quarters idle.
 Of the 5.1 ms that a request costs, workerd has 2.1 and the node 1.6. The virtual machine's own programs, with the tunnel, count 1.8.
 
-**The last ones are no longer on slow machines.** Those had 79% of the slowest writes' time in the first table, and have 24% now. Most waits in one process for objects, on a node that has idle cores: in its queue, for its credit, or for an object to be opened.
+**The last ones are no longer on slow machines.** Those had 79% of the slowest writes' time in the first table, and have 24% now. Two thirds is at the owner: in a process's queue, for its credit or its turn, or for an object to be opened. Those nodes mostly have idle cores, so we infer that one process is full.
 The regions' write p99 were 252, 369 and 582 ms.
 
 ## At 105,000 a second
@@ -146,7 +146,7 @@ The regions' write p99 were 252, 369 and 582 ms.
 | one process, or none of these | 61 | 214 |
 | waiting for the store | 7 | 14 |
 
-With two fifths of the cores idle, the typical write is still 39 ms. The put with its checks takes 11, and the objects 8. Each of the four hops between machines takes 3 to 4.
+With two fifths of the cores idle, the typical write is still 39 ms. The put with its checks takes 11, and the objects 8. Reaching the entry, finding a node for the handler, going there and going to the scribe take 3 to 4 each.
 
 ## An opening
 
@@ -209,7 +209,7 @@ When the load fell to 75,000, the clients still held up to 15 s of requests, and
 ## What stands in the way
 
 1. **A write's ten turns on busy cores.** At 105,000 a twentieth of the writes take over 100 ms, and at 150,000 over a quarter. The same write takes 13 ms on three nodes of one machine. Fewer hops would help most: 68% of requests are forwarded, and each of those is [offered first](where-a-handler-runs.md#the-offer-stays).
-2. **One process for a hot shop's objects,** which has most of the tail.
+2. **Queues at owners that have idle cores,** which have most of the tail.
 3. **CPU.** [Its profile is flat](old-and-new-on-one-fleet.md#where-the-cpu-goes), and we know no source for much. These machines have a quarter to spare at 150,000, and the set before them had none.
 4. **Leaving a starved machine** takes 3 s from the order, and its callers wait meanwhile.
 
