@@ -53,7 +53,8 @@ a split shop's carts are seldom in their seat map's process. Whoever builds it s
 
 ## The result: both aims are missed, and the peak may have fallen
 
-[The benchmarks](../docs/internals/benchmarks.md#many-tenants) have 455ecbb0 beside 6313473. A request costs about the same, and the median peak is 0.83 times as high. These are the climbs' write p99, in ms.
+455ecbb0 peaked at 797, 752 and 0 saved writes a second, and 6313473 at 910, 950 and 737. At 3,300 requests a second they took 2,139, 2,132 and 2,676 µs a request against 2,134, 2,359 and 2,151, and write p50 was 11, 12 and 20 ms against 11, 13 and 12. [A later entry](the-lower-peak.md) follows that up.
+A request costs about the same, and the median peak is 0.83 times as high. These are the climbs' write p99, in ms.
 
 | Requests a second | 6313473 | 455ecbb0 |
 | --- | --- | --- |
