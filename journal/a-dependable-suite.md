@@ -213,8 +213,9 @@ Two timed results were over 80% of their limits: `nothing_reaches_it` at 86%, an
 | 40c04df3, the first stage at that load | 5 of 2,258 | Three unit tests that had been committed without being run. A console test that a crash's quick failover outran, and which now loses the whole machine. And the product: [a check that failed open](unfit-stores.md#a-check-that-failed-open) |
 | The same, the timed stage | 4 of 210 | All four began beside builds, at a load average of 70. With the same program on idle cores, each passed once. Nothing was changed |
 | 4d06d312, on a quiet machine | 1 of 2,473. A second run of that commit passed | Probably the product: [a trial that a slow look forced](bugs/a-trial-forced-by-a-slow-look.md) |
+| 6d8b2ac9, beside a tester's cluster | 1 of 2,492, the same test | The product: [a callee's last word, and a hold that is too short](bugs/a-trial-forced-by-a-slow-look.md#a-second-cause). The second is not mended |
 
-So each of the four failures that came by chance was a real race, and running the ordinary tests on a starved machine is a cheap way to find them. Timed tests on starved cores only show that they were starved.
+So each of the five failures that came by chance was a real race, and running the ordinary tests on a starved machine is a cheap way to find them. Timed tests on starved cores only show that they were starved.
 
 ## A reading of the later changes
 

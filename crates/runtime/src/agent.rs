@@ -141,6 +141,11 @@ impl Agent {
         oldest.any(|began| began.elapsed() >= time)
     }
 
+    /// When the oldest of its own open calls began.
+    pub fn calling_since(&self) -> Option<Instant> {
+        self.open_calls.first(|_| true)
+    }
+
     /// Says that a hand-over, which lasts until `done`, has let in a call of its.
     pub fn reserve(&self, done: &CancellationToken) {
         let mut reservations = self.reservations.lock();

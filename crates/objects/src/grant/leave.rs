@@ -241,6 +241,7 @@ impl Stay<'_> {
             needed_since: needed_at.map(|now| hold.map_or(now, |(since, _)| since)),
             has_promised_calls: self.has_promised_calls() && self.may_finish_work(),
             has_open_calls,
+            calling_since: self.agent.get().and_then(|agent| agent.calling_since()),
             turnover,
             // One that can take no more calls where it is can be opened again for them.
             must_stay: hold.is_some_and(|(_, is_closed)| !is_closed)

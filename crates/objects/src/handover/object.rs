@@ -23,7 +23,7 @@ use leasehold_bucket::Backoff;
 use leasehold_model::flaw;
 
 use super::{
-    CALL_GRACE, DEADLINE, Grace, Trial, WORK_LIMIT, Waiting, Work,
+    CALL_GRACE, DEADLINE, Grace, Trial, WORK_LIMIT, WORK_PATIENCE, Waiting, Work,
     patience::{Patience, Signs},
 };
 
@@ -60,6 +60,8 @@ pub struct Facts {
     pub has_promised_calls: bool,
     /// Whether a call, or a stream that came of one, is still in use. A socket doesn't count.
     pub has_open_calls: bool,
+    /// When it made the oldest of its own calls that is still open. One is open until its callee's last word, after the answer.
+    pub calling_since: Option<Instant>,
     /// Changes whenever a call begins or ends.
     pub turnover: u64,
     /// Whether the work of objects that move with it may yet call it.
@@ -161,7 +163,7 @@ pub struct HandOver {
     patience: Option<Patience>,
     /// When it was last seen to have calls or promised work, or to rest with no work. Background work gets its grace from then.
     busy_at: Instant,
-    /// How long looks have taken since. It is added to that grace, for in a process with a backlog each step of the work waits as a look does.
+    /// How long looks and callees have taken since. It is added to that grace, for in a process with a backlog each step of the work waits as a look does.
     looked_for: Duration,
     looks: u32,
     /// How many requests its process had answered when the trial began.
@@ -411,6 +413,12 @@ impl HandOver {
         (self.busy_at, self.looked_for) = (now, Duration::ZERO);
     }
 
+    /// Whether a call that its finished work made is still open. That keeps it alive, for as long as the callee's backlog takes.
+    fn awaits_callee(&self, now: Instant, facts: Facts) -> bool {
+        self.trial.is_some_and(|trial| trial.awaits_work)
+            && facts.calling_since.is_some_and(|began| began <= self.busy_at && now < began + WORK_PATIENCE)
+    }
+
     fn finish_calls(&mut self, now: Instant, facts: Facts) -> Action {
         let is_promised =
             (facts.work == Work::Promised || facts.has_promised_calls) && !flaw("no-stall-for-work");
@@ -431,6 +439,9 @@ impl HandOver {
                 let sparing = self.trial.filter(|trial| trial.spares_background);
                 // The tidying after a call looks like a timer, and is slow where calls are.
                 let grace = sparing.map_or(CALL_GRACE, |trial| CALL_GRACE.min(trial.longest / 3));
+                if self.awaits_callee(now, facts) {
+                    self.looked_for = now - self.busy_at;
+                }
                 let ends = self.grace.limit().min(self.busy_at + grace + self.looked_for);
                 match self.await_work(now, facts, ends) {
                     Some(action) => action,
@@ -571,6 +582,28 @@ mod tests {
             leave_with_background_work(Manner::Trial(Trial::LONGEST), Duration::from_secs(1), 5);
         assert!(!is_cut);
         assert!(leave_with_background_work(Manner::Forced, Duration::from_secs(1), 5).1);
+    }
+
+    #[test]
+    fn a_long_trial_waits_for_the_last_word_of_a_callee_but_for_no_later_or_endless_call() {
+        let start = Instant::now() + WORK_PATIENCE;
+        let (before, later) = (start - REST, start + Duration::from_millis(1));
+        for (began, is_cut) in [(before, false), (later, true), (start - WORK_PATIENCE, true)] {
+            let (mut now, last_word) = (start, start + Duration::from_secs(3));
+            let mut hand_over = HandOver::new(start, 0, Manner::Trial(Trial::LONGEST));
+            let last = loop {
+                // It takes a moment more to notice.
+                let work = if now < last_word + 2 * REST { Work::Background } else { Work::None };
+                let calling_since = (now < last_word).then_some(began);
+                match hand_over.next(now, Facts { is_running: true, work, calling_since, ..Facts::default() })
+                {
+                    Action::Start(Task::Look) => hand_over.finished(now, true),
+                    Action::Wait(Some(until)) => now = until,
+                    action => break (action, work.is_pending()),
+                }
+            };
+            assert_eq!(last, (Action::Start(Task::Revoke), is_cut));
+        }
     }
 
     #[test]

@@ -211,6 +211,7 @@ impl Object {
             calls: resident.calls_in_flight(),
             has_promised_calls: resident.calls.iter().any(|call| call.is_awaited),
             has_open_calls: resident.calls_in_flight() > 0,
+            calling_since: None,
             turnover: 2 * resident.calls_ever - u64::from(resident.calls_in_flight()),
             must_stay: world.is_hold_open && !world.is_retired,
             has_sockets: self.has_socket,
