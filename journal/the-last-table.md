@@ -96,6 +96,8 @@ The windows leave out some bad seconds. Just after the ramp, one node of the eas
 | released | 75 | 0.84 | 1.45 | 1.85 | m332 |
 | first call answered | 152 | 1.05 | 2.00 | 9.58 | m41 |
 
+The spares count as nodes, and three had 8 cores. Each step of a move counts the machines that take it, so a later step can have the earlier median.
+
 **Up to the 90%, work waits for cores that are 73% taken.** By our count of its path, a write needs a turn on a core ten times or more, and the median node's wait for one is 9 ms. The machines neither send nor use their disks much, and the stores are three quarters idle.
 Of the 5.1 ms that a request costs, workerd has 2.1 and the node 1.6. The virtual machine's own programs, with the tunnel, count 1.8.
 
@@ -157,7 +159,7 @@ One cold shop in each region got 10,000 requests a second within 1 s, beside the
 | Its write p99, ms | 2,720 | 1,982 | 811 | 311 | 260 | 147 to 532 |
 | With 6313473 | 4,653 | 3,473 | 2,687 | 1,311 | 696 | 483 to 1,606 |
 
-The targets are 1,000, and 100 from the third second. The slowest writes waited for the three first owners' credit, and the worst of those had lost a third of its cores. These steps are of all moves in those 25 s. Half of the heirs answered after 0.4 s and 90% after 1.1, where the aim is 0.7.
+Seconds 3 to 24 as a whole had 199 and 1,032. The targets are 1,000, and 100 from the third second. The slowest writes waited for the three first owners' credit, and the worst of those had lost a third of its cores. These steps are of all moves in those 25 s. Half of the heirs answered after 0.4 s and 90% after 1.1, where the aim is 0.7.
 
 | Moves: seconds from the leader's order | Machines | Half done | 90% | Last | The last was |
 | --- | --- | --- | --- | --- | --- |
