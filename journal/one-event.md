@@ -196,3 +196,7 @@ The leader's log of run 2 has a step every 2.0 to 2.5 s for 80 s. In run 1 singl
 
 **That may not be all of the 306,000.** Nodes also logged ten resets of objects with background work, each of which closes all of a room's sockets, though nine came after the load's end. A room that is being joined all the time,
 in a full process, may be forced out too. No fleet has run one event since.
+
+## The question for a second fleet, written before the run
+
+The mends above were tried on one room and on the ticket shops. On 96 machines again, do a full region's rooms now keep their sockets, and does the million still collapse?
