@@ -195,8 +195,43 @@ The leader's log of run 2 has a step every 2.0 to 2.5 s for 80 s. In run 1 singl
 | A deploy ends old code | The room waits | A retired process sends its objects off by itself. So a second *deploy* still closes returning sockets |
 
 **That may not be all of the 306,000.** Nodes also logged ten resets of objects with background work, each of which closes all of a room's sockets, though nine came after the load's end. A room that is being joined all the time,
-in a full process, may be forced out too. No fleet has run one event since.
+in a full process, may be forced out too.
 
 ## The question for a second fleet, written before the run
 
 The mends above were tried on one room and on the ticket shops. On 96 machines again, do a full region's rooms now keep their sockets, and does the million still collapse?
+
+## On 96 machines again
+
+The [same two commands](#on-96-machines) ran once each, with a release build of 6d8b2ac9, on other machines of the same sizes. Their hosts took 5 to 8%, as before. It cost 47 core-hours. No other build ran there, so we can't say how much of the gain is the mends'.
+
+**A million people are held, beside 2,000 saved writes and 50,000 polls a second. Writes and updates miss their times.** No answer was wrong, of 1,082,000 and 605,000 calls that were checked. The clients reported no closed socket in either run.
+
+| | Target | A million, seconds 60 to 90 | A million, 155 to 215 | A third, 140 to 170 |
+| --- | --- | --- | --- | --- |
+| People | 1,000,000 | Up to 691,000, with 7,700 joining a second | 999,999 | 329,994 |
+| Saved writes a second | 2,000 | 1,677 | 2,018 | 2,031 |
+| Write p50; p99, ms | 22; 100 | 266; 1,835 | 172; 401 | 54; 311 |
+| Polls answered a second; failed | 50,000; 0 | 41,591; 0 | 50,077; 43 | 50,037; 0 |
+| The oldest poll, ms | 1,000 | 934 | 967 | 975 |
+| An update: p50; p99, ms | | 1,065; 3,998 | 885; 2,359 | 256; 770 |
+| The last receiver: of the median update; of the worst, ms | 2,000 | 7,143; 11,010 | 3,932; 14,025 | 926; 1,737 |
+| A node's cores: computing; taken by its host; idle | | 2.8; 0.3; 0.7 | 2.3; 0.2; 1.3 | 1.7; 0.2; 1.9 |
+| Shards moved a second, over all of that rate | | 0.9 | 0.2 | 2.3 |
+
+Between those windows the last 300,000 people joined at the full rate of requests, and the nodes were overloaded. Over the whole run 52 writes and 184,000 polls failed, 96,000 joins were refused and tried again, and one cart stalled for 16 s. It recovered by itself.
+
+| A write beside a million, mean ms | Typical | The slowest 1% | The limit |
+| --- | --- | --- | --- |
+| Client to entry, with retries, and the handler | 29 | 569 | 2.2 |
+| To the owner and back | 33 | 86 | 1.2 |
+| Objects: opening, queued and running | 21 | 168 | 1.0 |
+| To the scribe and back, and other waits at the gate | 35 | 66 | |
+| Puts, with their checks | 53 | 62 | 7.3 |
+| **In all** | **171** | **951** | **11.7** |
+
+What stands in the way:
+
+1. **Every step between machines is slow beside the sockets.** With three times the people and the same requests, going to the owner rose from 5 to 33 ms, and to the scribe from 6 to 31. A third of the cores were idle. We guess that they wait behind an update's 33,000 frames, in the node or in its one tunnel, and did not find out which.
+2. **Joins** fill the nodes at 7,700 a second, once the requests are at their full rate too.
+3. **The clients** had 0.8 of two cores idle, and the worst 0.2. They began 6.5% of their requests late, so some of an update's time is theirs.
