@@ -205,3 +205,4 @@ a later one may overturn it. The [internals](../docs/internals/README.md) descri
 - [Trying to break the first changes after 0.5.0](testing-the-growth.md)
 - [Work that was set aside](set-aside.md)
 - [Checking the fixes that followed 2a23c7f](checking-the-fixes.md)
+- [The last check after 0.5.0](the-last-check.md)
