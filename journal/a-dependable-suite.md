@@ -214,8 +214,9 @@ Two timed results were over 80% of their limits: `nothing_reaches_it` at 86%, an
 | The same, the timed stage | 4 of 210 | All four began beside builds, at a load average of 70. With the same program on idle cores, each passed once. Nothing was changed |
 | 4d06d312, on a quiet machine | 1 of 2,473. A second run of that commit passed | Probably the product: [a trial that a slow look forced](bugs/a-trial-forced-by-a-slow-look.md) |
 | 6d8b2ac9, beside a tester's cluster | 1 of 2,492, the same test | The product: [a callee's last word, and a hold that is too short](bugs/a-trial-forced-by-a-slow-look.md#a-second-cause). The second is not mended |
+| b29b16b7, on a quiet machine | 1 of 2,493: the roll from 0.5.0 had six attempts time out, in a stall of 2.2 s | Not found. An old node and a new one were both slow in that second, an idle thread waited 152 ms for a core, and a put took 297 ms. So we suspect the host, which took up to 37% in the next minutes. Twenty more runs of that program passed, with stalls of 0.22 to 0.29 s. Nothing was changed |
 
-So each of the five failures that came by chance was a real race, and running the ordinary tests on a starved machine is a cheap way to find them. Timed tests on starved cores only show that they were starved.
+No commit has passed three whole runs in a row. Each of the first five failures that came by chance was the product's, and running the ordinary tests on a starved machine is a cheap way to find them. Timed tests on starved cores only show that they were starved.
 
 ## A reading of the later changes
 
