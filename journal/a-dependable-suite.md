@@ -240,3 +240,10 @@ Afterwards `lost_puts` was given its stricter form, and now also tells an object
 
 The same reader saw one later change. `a_move_that_is_ordered_while_another_waits_gets_a_wait_of_its_own` now also takes shards that have left for a move that was ordered. That is **as strict** in what it asserts, since every payment must still be made.
 But the first move may be over before the second is ordered, so the overlap that the name tells of may be only between their stragglers.
+
+Two changes had been missed by both readings. Another model reader, who wrote neither, read them afterwards and ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| The testbed's `kill` ends the parent last | **As strict.** No child can report the death, so the tests still wait out the lease, as when a machine is lost |
+| The simulation's openings: nodes report a delay, and one test slows its owner's moves | **The limits and seeds are the same, but the older tests are easier,** since the leader is warned sooner, as real nodes now warn it. Nodes that report no delay, as those of 0.5.0, have one seed left. The slowed owner only keeps its test's premise |
